@@ -87,7 +87,7 @@ func TestSimulationCatchesMutants(t *testing.T) {
 			"len(attempts) > 0 {", "len(attempts) < 0 {"},
 		"a call need not name its attempts": {"write.go",
 			"!req.NamesAttempts && !withdrawals.IsZero()", "false"},
-		"a store forgets withdrawals": {"../store/state.go",
+		"a store forgets withdrawals": {"../store/version/state.go",
 			"withdrawal.List `json:\",omitzero\"`", "withdrawal.List `json:\"-\"`"},
 		"an epoch that has ended is taken": {"../../model/withdrawal/list.go",
 			"isListed || a.IsBefore(l.Epoch())", "isListed"},

@@ -10,8 +10,8 @@ func TestTicketsCatchMutants(t *testing.T) {
 	catchMutants(t, map[string][]string{
 		"a ticket is checked only on arrival": {same, "../../write/stale.go", "r.permit != nil && !r.isOver()", "false"},
 		"a store forgets replacements":        {same, "../store/write.go", "w.store.recentEdits.add(w.edit)", ""},
-		"deletions meet only by their text":   {byLabels, recent, "return set.meetsFilter(t.filter)", "return false, nil"},
-		"a swept table is believed":           {byLabels, recent, ", e.generation != set.view.generation():", ":"},
+		"deletions meet only by their text":   {byLabels, recent, "return set.meetsFilter(t.Filter)", "return false, nil"},
+		"a swept table is believed":           {byLabels, recent, ", e.generation != set.view.Generation():", ":"},
 		"a forgotten edit counts as none":     {"TestATicketEndsWhenLaterEditsAreForgotten", recent, "r.after <= index", "true"},
 		"a new half inherits no edits":        {split, "../../write/permit.go", "p.wasClearAtCut(ctx, origin, question.Cut) && ", ""},
 		"a new half hides its edits":          {split, "edited.go", "after = cut", ""},

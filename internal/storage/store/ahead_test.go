@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A mend from a peer that is ahead, or a job on a full disk, leaves a part of an entry in the files.
@@ -30,10 +31,10 @@ func saveOne(m model, at int64, value float64, replace bool, stores ...*Store) {
 
 // mergeByLength merges the segments that have samples of several days, or else those of one.
 func mergeByLength(t *testing.T, s *Store, manyDays bool) {
-	v := must(s.acquire())
-	defer v.release()
-	inputs := where(v.Segments, func(f *segmentFile) bool { return periodOf(f.Times).level > 0 == manyDays })
-	l := newLayout(&v.contents, conditions{removals: v.removals(false)})
+	v := must(s.versions.Acquire())
+	defer v.Release()
+	inputs := version.Where(v.Segments, func(f *version.SegmentFile) bool { return version.PeriodOf(f.Times).Level > 0 == manyDays })
+	l := newLayout(&v.Contents, conditions{removals: v.Removals(false)})
 	check(t, s.run(l, fileJob{kind: merge, segments: inputs}))
 }
 
@@ -42,7 +43,7 @@ func mendBesideALostReplacement(t *testing.T, sealed, lateFirst bool, giveUp fun
 	const at = epoch + day + 2*minute
 	s, peer, m := newStore(t, Options{}), newStore(t, Options{}), model{}
 	holdJobs(s, true)
-	var late *segmentFile
+	var late *version.SegmentFile
 	if lateFirst {
 		late = lateReadings(t, m, minute, false, s, peer)
 	}
@@ -54,7 +55,7 @@ func mendBesideALostReplacement(t *testing.T, sealed, lateFirst bool, giveUp fun
 		late = lateReadings(t, m, minute, false, s, peer)
 	}
 	saveOne(model{}, at, 2, true, peer)
-	flipBit(t, s.fs, late.disk.Path, inItsPage)
+	flipBit(t, s.versions.FS, late.Disk.Path, inItsPage)
 	scrubAll(t, s)
 	check(t, mend(s, peer))
 	giveUp(s, m)
@@ -88,7 +89,7 @@ func damagedReplacements(t *testing.T) (s, peer *Store, d *sizedDisk, m model) {
 	saveOne(m, epoch, 7, true, s, peer)
 	saveOne(m, epoch+10*minute, 8, true, s, peer)
 	flush(t, s)
-	flipBit(t, d, s.view.Load().Segments[1].disk.Path, 0)
+	flipBit(t, d, s.versions.Current().Segments[1].Disk.Path, 0)
 	scrubAll(t, s)
 	return s, peer, d, m
 }
@@ -97,7 +98,7 @@ func damagedReplacements(t *testing.T) (s, peer *Store, d *sizedDisk, m model) {
 func TestAMendOfReplacementsNeedsNoRoomForAPurge(t *testing.T) {
 	t.Parallel()
 	s, peer, d, m := damagedReplacements(t)
-	d.leaveFree(s.view.Load().Segments[0].Size / 2)
+	d.leaveFree(s.versions.Current().Segments[0].Size / 2)
 	cmd := deletion(peer, `{id="meter-0000000"}`, epoch, epoch)
 	m.remove(filterFor(`{id="meter-0000000"}`), epoch, epoch)
 	must(apply(peer, cmd))
@@ -111,14 +112,14 @@ func fullWithAReplacement(t *testing.T) (s *Store, d *sizedDisk, m model) {
 	d = newSizedDisk()
 	s = newStore(t, Options{FS: d})
 	m = daysInOrder(t, 1, s)
-	d.leaveFree(s.view.Load().Segments[0].Size / 8)
+	d.leaveFree(s.versions.Current().Segments[0].Size / 8)
 	saveOne(m, epoch, 7, true, s)
 	flush(t, s)
 	for i := range 40 {
 		save(t, s, numbered(i), noisy(epoch+day, 5*minute, 144, i))
 	}
-	if err := s.Flush(t.Context()); !errors.Is(err, ErrFull) || len(s.view.Load().Segments) != 2 {
-		t.Fatalf("a flush gave %v, and there are %d segments", err, len(s.view.Load().Segments))
+	if err := s.Flush(t.Context()); !errors.Is(err, ErrFull) || len(s.versions.Current().Segments) != 2 {
+		t.Fatalf("a flush gave %v, and there are %d segments", err, len(s.versions.Current().Segments))
 	}
 	return s, d, m
 }
@@ -139,7 +140,7 @@ func TestADeletionFreesAFullDiskThatHasAReplacementToPurge(t *testing.T) {
 		s, _, _ := fullWithAReplacement(t)
 		must(apply(s, deletion(s, "*", epoch, epoch+day-1)))
 		synctest.Wait()
-		if v := s.view.Load(); s.Durable() != s.Applied() || v.Segments[0].Times.Start < epoch+day {
+		if v := s.versions.Current(); s.Durable() != s.Applied() || v.Segments[0].Times.Start < epoch+day {
 			t.Errorf("index %d is durable, of %d, and the segments begin at %d", s.Durable(), s.Applied(), v.Segments[0].Times.Start)
 		}
 	})
@@ -150,7 +151,7 @@ func TestADeletionOnAFullDiskFreesTheSegmentOfAReplacement(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s, _, _ := fullWithAReplacement(t)
 			must(apply(s, deletion(s, `{id="meter-0000000"}`, epoch, epoch)))
-			if synctest.Wait(); len(s.view.Load().Segments) > 1 {
+			if synctest.Wait(); len(s.versions.Current().Segments) > 1 {
 				t.Error("a segment without samples stays")
 			}
 		})

@@ -1,11 +1,11 @@
 package store
 
 import (
-	"cmp"
 	"context"
 
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // These calls make a store differ from one that has applied the same log. So both other replicas must copy it afterwards.
@@ -19,7 +19,7 @@ type Hindsight struct {
 }
 
 // mayMissReplacement reports whether a later Replace may name the series of a key by a number that does not reach it here.
-func (h Hindsight) mayMissReplacement(s *state, mayBeLostKey bool) bool {
+func (h Hindsight) mayMissReplacement(s *version.State, mayBeLostKey bool) bool {
 	return s.FirstDoubted > 0 && (h.ReplacedBelow > s.FirstDoubted || h.ReplacedBelow > 0 && mayBeLostKey)
 }
 
@@ -31,10 +31,10 @@ func (s *Store) ApplyAlone(ctx context.Context, index uint64, cmd []byte, h Hind
 // ApplyPastDamage is ApplyAlone where damage keeps the store from comparing some samples with those that it has saved.
 // It drops those, since they may have been refused. It compares each time by itself, and so drops every value for a time or none.
 func (s *Store) ApplyPastDamage(ctx context.Context, index uint64, cmd []byte, h Hindsight) error {
-	dropped := incomparable{times: noTimes}
+	dropped := incomparable{times: version.NoTimes}
 	err := s.applyAlone(ctx, index, cmd, h, &dropped)
 	if err == nil && dropped.samples > 0 {
-		s.opts.Log.Warn("samples of a write are given up for good, since those that they may repeat cannot be read",
+		s.versions.Log.Warn("samples of a write are given up for good, since those that they may repeat cannot be read",
 			"index", index, "samples", dropped.samples, "from", formatTime(dropped.times.Start), "to", formatTime(dropped.times.End))
 	}
 	return err
@@ -78,10 +78,10 @@ func (s *Store) adapt(ctx context.Context, index uint64, cmd []byte, h Hindsight
 		return nil, err
 	}
 	defer s.applying.Unlock()
-	v, state := s.view.Load(), &s.machine.state
+	v, state := s.versions.Current(), &s.machine.state
 	if command.KindOf(cmd) == command.Attach { // it names every series by its key
 		if v.KeyBreaks > 0 {
-			state.doubtNextNumbers()
+			state.DoubtNextNumbers()
 		}
 		if h.mayMissReplacement(state, v.KeyBreaks > 0) {
 			s.warnOfDoubt(index)
@@ -90,7 +90,7 @@ func (s *Store) adapt(ctx context.Context, index uint64, cmd []byte, h Hindsight
 		return cmd, nil
 	}
 	write, err := command.ReadDraft(cmd)
-	if err != nil || !v.hasOnlyLostKeysSince(write.Generation) {
+	if err != nil || !v.HasOnlyLostKeysSince(write.Generation) {
 		return cmd, err
 	}
 	if !state.HasSkipped && write.Names(state.NextNumber-1) {
@@ -99,29 +99,27 @@ func (s *Store) adapt(ctx context.Context, index uint64, cmd []byte, h Hindsight
 	if state.HasSkipped && write.Kind == command.Accepted { // a lost deletion may have freed its times
 		write.Kind = command.Replace
 	}
-	hasLostKeys := write.Generation != v.generation()
+	hasLostKeys := write.Generation != v.Generation()
 	if hasLostKeys && write.Kind == command.Write && write.LeaveOutAll() {
-		s.opts.Log.Warn("samples of a write are given up for good, since those that they may repeat have lost their keys", "index", index)
+		s.versions.Log.Warn("samples of a write are given up for good, since those that they may repeat have lost their keys", "index", index)
 	}
 	if first := state.FirstDoubted; first > 0 && write.LeaveOutNumbersFrom(first) {
 		s.warnOfDoubt(index)
 	}
 	mayBeLostKey := hasLostKeys && len(write.Keys) > 0 && !h.HasNewKeys
 	if mayBeLostKey {
-		state.doubtNextNumbers()
+		state.DoubtNextNumbers()
 	}
 	if h.mayMissReplacement(state, mayBeLostKey) && write.LeaveOutKeyed() {
 		s.warnOfDoubt(index)
 	}
-	write.Generation = v.generation()
+	write.Generation = v.Generation()
 	return write.Encode(), nil
 }
 
 func (s *Store) warnOfDoubt(index uint64) {
-	s.opts.Log.Warn("samples of a write are given up for good, since a lost key or entry leaves their series in doubt", "index", index)
+	s.versions.Log.Warn("samples of a write are given up for good, since a lost key or entry leaves their series in doubt", "index", index)
 }
-
-func (s *state) doubtNextNumbers() { s.FirstDoubted = cmp.Or(s.FirstDoubted, s.NextNumber) }
 
 // NoteLostEntry tells ApplyAlone that the next entry is unknown. It may have named new series.
 func (s *Store) NoteLostEntry(ctx context.Context) error {
@@ -129,15 +127,9 @@ func (s *Store) NoteLostEntry(ctx context.Context) error {
 		return err
 	}
 	defer s.applying.Unlock()
-	s.machine.state.doubtNextNumbers()
+	s.machine.state.DoubtNextNumbers()
 	s.machine.state.HasSkipped = true
 	return nil
-}
-
-// hasOnlyLostKeysSince reports whether a generation is the view's, or would be if the store had given up no keys.
-func (v *view) hasOnlyLostKeysSince(generation uint64) bool {
-	since := v.generation() - generation
-	return since%generationsPerBreak == 0 && since/generationsPerBreak <= v.KeyBreaks
 }
 
 // GiveUpPreparedWrites durably makes every write that has been prepared so far Stale, also for ApplyAlone.
@@ -146,7 +138,7 @@ func (s *Store) GiveUpPreparedWrites(ctx context.Context) error {
 		return err
 	}
 	defer s.applying.Unlock()
-	err := s.commit(nil, nil, func(c *contents) { c.Breaks, c.KeyBreaks = c.Breaks+1, 0 })
-	s.cache.drop(s.view.Load().generation(), numberSet{})
+	err := s.versions.Commit(nil, nil, func(c *version.Contents) { c.Breaks, c.KeyBreaks = c.Breaks+1, 0 })
+	s.cache.drop(s.versions.Current().Generation(), version.NumberSet{})
 	return err
 }

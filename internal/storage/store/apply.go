@@ -13,12 +13,13 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A machine is the part of the store that only Apply changes.
 type machine struct {
-	state   state
-	recent  dayCounts // the samples since the last tick
+	state   version.State
+	recent  version.DayCounts // the samples since the last tick
 	changes changes
 	// begun is the last entry of which a part may show. Any goroutine may read it.
 	begun atomic.Uint64
@@ -64,7 +65,7 @@ func (s *Store) applyEntry(ctx context.Context, index uint64, cmd []byte, droppe
 		err = s.applyDecision(index, cmd)
 	}
 	if err != nil {
-		return Result{}, fmt.Errorf("entry %d: %w", index, s.notice(err))
+		return Result{}, fmt.Errorf("entry %d: %w", index, s.versions.Notice(err))
 	}
 	return result, nil
 }
@@ -74,7 +75,7 @@ func (s *Store) enter(ctx context.Context) error {
 	if err := s.applying.Enter(ctx); err != nil {
 		return err
 	}
-	err := s.err()
+	err := s.versions.Err()
 	if err != nil {
 		s.applying.Unlock()
 	}
@@ -91,8 +92,8 @@ func (s *Store) advance(index uint64) {
 
 // touch notes that the active memtable has something to be sealed.
 func (s *Store) touch() {
-	if m := s.view.Load().active; m.changed.IsZero() {
-		m.changed = time.Now()
+	if m := s.versions.Current().Active; m.Changed.IsZero() {
+		m.Changed = time.Now()
 		s.jobs.armTimer()
 	}
 }
@@ -117,40 +118,40 @@ func (s *Store) applySamples(ctx context.Context, index uint64, cmd []byte, drop
 // applyDecision applies a command without samples. One that removes something freezes the memtable,
 // so it soon becomes durable, and the jobs may then take its bytes off the disk. It never waits.
 func (s *Store) applyDecision(index uint64, cmd []byte) error {
-	next, left := s.machine.state, frozen{}
+	next, left := s.machine.state, version.Frozen{}
 	next.Index = index
-	if err := next.decide(cmd, &left); err != nil {
+	if err := decide(&next, cmd, &left); err != nil {
 		return err
 	}
-	if left.tombstone != nil {
-		s.machine.changes.note(index, left.tombstone.times)
-		s.recentEdits.add(pastDeletion(left.tombstone))
+	if left.Tombstone != nil {
+		s.machine.changes.note(index, left.Tombstone.Times)
+		s.recentEdits.add(pastDeletion(left.Tombstone))
 	}
-	left.removes = next.Removed == index || left.dropped.Bitmap != nil
-	if left.dropped.Bitmap != nil {
-		s.cache.drop(s.view.Load().generationAt(&next), left.dropped)
+	left.Removes = next.Removed == index || left.Dropped.Bitmap != nil
+	if left.Dropped.Bitmap != nil {
+		s.cache.drop(s.versions.Current().GenerationAt(&next), left.Dropped)
 	}
 	s.machine.state = next
-	if left.removes {
+	if left.Removes {
 		s.freeze(left)
 		return nil
 	}
-	s.publish(func(v *view) { v.state = next })
+	s.versions.Publish(func(v *version.View) { v.Latest = next })
 	s.advance(index)
 	return nil
 }
 
 // decide changes s by the command at s.Index, and sets in left what the command removes.
-func (s *state) decide(cmd []byte, left *frozen) error {
+func decide(s *version.State, cmd []byte, left *version.Frozen) error {
 	switch kind := command.KindOf(cmd); kind {
 	case command.Delete, command.Cut:
-		if s.DeletionsEnd = s.deletedThrough() + 1; kind == command.Delete {
+		if s.DeletionsEnd = s.DeletedThrough() + 1; kind == command.Delete {
 			s.DeletionsEnd = s.Index + 1
 		}
 		s.LastEdit, s.Removed = s.Index, s.Index
 		t, err := newTombstone(s, cmd)
-		if left.tombstone = t; err == nil && t.cut != nil {
-			s.Cut = lastCut{s.Index, t.cut.Kept.Modulus, t.cut.Note}
+		if left.Tombstone = t; err == nil && t.Cut != nil {
+			s.Cut = version.LastCut{Index: s.Index, Modulus: t.Cut.Kept.Modulus, Note: t.Cut.Note}
 		}
 		return err
 
@@ -168,14 +169,14 @@ func (s *state) decide(cmd []byte, left *frozen) error {
 		t, err := command.Integer(cmd)
 		t = min(t, s.Cutoff)
 		if t > s.Purged {
-			s.DeletionsEnd = s.deletedThrough() + 1
+			s.DeletionsEnd = s.DeletedThrough() + 1
 			s.Purged, s.Removed = t, s.Index
 		}
 		return err
 
 	case command.Mark:
 		_, numbers, err := command.Numbers(cmd)
-		s.MarkIndex, s.Marked = s.Index, numberSet{numbers}
+		s.MarkIndex, s.Marked = s.Index, version.NumberSet{Bitmap: numbers}
 		return err
 
 	case command.Drop:
@@ -184,22 +185,22 @@ func (s *state) decide(cmd []byte, left *frozen) error {
 			return err
 		}
 		if dropped := roaring64.And(numbers, s.Marked.Bitmap); !dropped.IsEmpty() {
-			left.dropped = numberSet{dropped}
+			left.Dropped = version.NumberSet{Bitmap: dropped}
 			s.Generation++
 		}
-		s.Marked = numberSet{}
+		s.Marked = version.NumberSet{}
 		return nil
 
 	case command.Swept:
 		index, err := command.Integer(cmd)
-		s.Swept, s.Marked = max(s.Swept, uint64(index)), numberSet{}
+		s.Swept, s.Marked = max(s.Swept, uint64(index)), version.NumberSet{}
 		return err
 
 	case command.Withdraw:
-		return s.withdraw(cmd)
+		return withdraw(s, cmd)
 
 	case command.Loss:
-		return s.noteLoss(cmd)
+		return noteLoss(s, cmd)
 
 	case command.Refused: // which only the logs of fd531f7c have
 		return nil
@@ -215,53 +216,40 @@ const maxReplayCost = 112 << 20
 
 // makeRoom freezes the active memtable if it is full, and waits until the memtables fit their memory.
 func (s *Store) makeRoom(ctx context.Context) error {
-	v := s.view.Load()
-	m := v.active
-	if s.sealed.presence.bytes.Load() > 0 && s.indexBytes(v) > s.budget.indexes() {
+	v := s.versions.Current()
+	m := v.Active
+	if s.sealed.presence.bytes.Load() > 0 && s.indexBytes(v) > s.versions.Budget.Indexes() {
 		s.sealed.forgetPresence()
 	}
 	limit, total := s.memtableLimits(v)
-	full := m.bytes.Load() > limit || m.replayCost+m.samples.Moved()/samplesPerCost > maxReplayCost ||
-		m.series.Len() >= table.MaxFresh || m.samples.Crowded() || m.stubs >= maxAttached
+	full := m.Bytes.Load() > limit || m.ReplayCost+m.Samples.Moved()/samplesPerCost > maxReplayCost ||
+		m.Series.Len() >= table.MaxFresh || m.Samples.Crowded() || m.Stubs >= maxAttached
 	if full {
-		if err := s.jobs.awaitSeals(ctx, (*view).maySealMore); err != nil {
+		if err := s.jobs.awaitSeals(ctx, (*version.View).MaySealMore); err != nil {
 			return err
 		}
-		if m.days.scattered() {
+		if m.Days.Scattered() {
 			s.jobs.update(func() { s.jobs.calendar.scattered = true }) // without waiting for a tick
 		}
-		s.freeze(frozen{})
+		s.freeze(version.Frozen{})
 	}
-	return s.jobs.awaitSeals(ctx, func(v *view) bool {
-		_, count := v.countFrozen()
-		return count == 0 || count < maxFrozen && v.memtableBytes() <= total
+	return s.jobs.awaitSeals(ctx, func(v *version.View) bool {
+		_, count := v.CountFrozen()
+		return count == 0 || count < version.MaxFrozen && v.MemtableBytes() <= total
 	})
 }
 
 // freeze starts a new memtable, and has the active one sealed with what its last command has left.
-func (s *Store) freeze(f frozen) {
+func (s *Store) freeze(f version.Frozen) {
 	state := &s.machine.state
-	f.memtable, f.end = s.view.Load().active, s.view.Load().frozenCopy(*state)
-	s.publish(func(v *view) {
-		v.frozen = append(slices.Clip(v.frozen), &f)
-		v.active, v.state = newMemtable(*state, f.samples.Len()), f.end
+	f.Memtable, f.End = s.versions.Current().Active, s.versions.Current().FrozenCopy(*state)
+	s.versions.Publish(func(v *version.View) {
+		v.Frozen = append(slices.Clip(v.Frozen), &f)
+		v.Active, v.Latest = version.NewMemtable(*state, f.Samples.Len()), f.End
 	})
 	s.lastEdit.Store(state.LastEdit)
 	s.applied.Store(state.Index)
 	s.jobs.update(nil)
-}
-
-// frozenCopy returns a copy of s that no command changes. Thousands of deletions may wait to be sealed,
-// so those with equal marks share them. Marks only come off, so their count tells.
-func (v *view) frozenCopy(s state) state {
-	if len(v.frozen) > 0 && s.Marked.Bitmap != nil {
-		last := v.frozen[len(v.frozen)-1].end
-		if last.MarkIndex == s.MarkIndex && last.Marked.len() == s.Marked.len() {
-			s.Marked = last.Marked
-			return s
-		}
-	}
-	return s.clone()
 }
 
 // Flush makes Durable reach what Applied was at the call.
@@ -270,17 +258,17 @@ func (s *Store) Flush(ctx context.Context) error {
 		return err
 	}
 	var err error
-	if !s.view.Load().active.changed.IsZero() {
-		err = s.jobs.awaitSeals(ctx, (*view).maySealMore)
+	if !s.versions.Current().Active.Changed.IsZero() {
+		err = s.jobs.awaitSeals(ctx, (*version.View).MaySealMore)
 		if err == nil {
-			s.freeze(frozen{})
+			s.freeze(version.Frozen{})
 		}
 	}
-	waiting := s.view.Load().frozen
+	waiting := s.versions.Current().Frozen
 	s.applying.Unlock()
 	if err != nil || len(waiting) == 0 {
 		return err
 	}
 	last := waiting[len(waiting)-1]
-	return s.jobs.awaitSeals(ctx, func(v *view) bool { return !slices.Contains(v.frozen, last) })
+	return s.jobs.awaitSeals(ctx, func(v *version.View) bool { return !slices.Contains(v.Frozen, last) })
 }

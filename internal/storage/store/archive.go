@@ -11,8 +11,12 @@ import (
 	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/budget"
+	"kestrelgrid.example/sluice/internal/storage/store/output"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // An ArchivedDay is one version of a day in the archive.
@@ -22,9 +26,11 @@ type ArchivedDay struct {
 	Source string
 }
 
-func (d ArchivedDay) times() piece.Range { return wholeDays(piece.Range{Start: d.Start, End: d.Start}) }
+func (d ArchivedDay) times() piece.Range {
+	return version.WholeDays(piece.Range{Start: d.Start, End: d.Start})
+}
 
-func (d ArchivedDay) overlaps(f *segmentFile) bool { return f.Times.Overlaps(d.times()) }
+func (d ArchivedDay) overlaps(f *version.SegmentFile) bool { return f.Times.Overlaps(d.times()) }
 
 // A DayIndex returns the series of an ArchivedDay in the order of their keys, and then nil.
 type DayIndex func() (*piece.RemoteSeries, error)
@@ -62,48 +68,37 @@ const regrowthShare = 8
 
 // NeedsArchiving reports whether Archive may have something to do. It reads no file.
 func (s *Store) NeedsArchiving(day ArchivedDay) bool {
-	v := s.view.Load()
-	segments := where(v.Segments, day.overlaps)
-	stubs := where(segments, (*segmentFile).isStub)
+	v := s.versions.Current()
+	segments := version.Where(v.Segments, day.overlaps)
+	stubs := version.Where(segments, (*version.SegmentFile).IsStub)
 	switch {
-	case day.times().End < v.state.Purged:
+	case day.times().End < v.Latest.Purged:
 		return false
 	case len(stubs) == 0:
-		return day.Source != "" && (len(segments) > 0 || v.mayHoldUnsealed(day.times()))
-	case slices.ContainsFunc(stubs, func(f *segmentFile) bool { return f.Stub.Source != day.Source }):
+		return day.Source != "" && (len(segments) > 0 || v.MayHoldUnsealed(day.times()))
+	case slices.ContainsFunc(stubs, func(f *version.SegmentFile) bool { return f.Stub.Source != day.Source }):
 		return true
 	}
-	first := stubOf(stubs).FirstSize
-	return sizeOf(where(segments, isOfOneDay)) > first+first/regrowthShare
-}
-
-func isOfOneDay(f *segmentFile) bool { return periodOf(f.Times).level == 0 }
-
-func (v *view) mayHoldUnsealed(times piece.Range) bool {
-	for m := range v.memtables {
-		if m.extent().times.Overlaps(times) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(v.attached, func(f *attachedStub) bool { return f.Times.Overlaps(times) })
+	first := version.StubOf(stubs).FirstSize
+	return version.SizeOf(version.Where(segments, version.IsOfOneDay)) > first+first/regrowthShare
 }
 
 // ArchiveBytes is what Archive holds, beside its DayFiles.
-func (s *Store) ArchiveBytes() int64 { return ScanBytes + s.budget.job() }
+func (s *Store) ArchiveBytes() int64 { return budget.ScanBytes + s.versions.Budget.Job() }
 
 // Archive replaces the segments of a day by one stub. No answer changes, since it is a merge like any other: a series'
 // chunks are left to the archive only if that has exactly the samples of these segments. All others are local afterwards.
 // It reads each chunk that it newly leaves there, and changes nothing if one is damaged. A day without a Source is fetched back whole.
 func (s *Store) Archive(ctx context.Context, day ArchivedDay, files DayFiles) error {
-	if s.view.Load().mayHoldUnsealed(day.times()) {
+	if s.versions.Current().MayHoldUnsealed(day.times()) {
 		if err := s.Flush(ctx); err != nil {
 			return err
 		}
 	}
 	for {
-		c, err := s.jobs.claimFiles(ctx, func(v *view) (handles []*handle) {
-			for _, f := range where(v.contents.Segments, day.overlaps) {
-				handles = append(handles, f.handle)
+		c, err := s.jobs.claimFiles(ctx, func(v *version.View) (handles []*version.Handle) {
+			for _, f := range version.Where(v.Contents.Segments, day.overlaps) {
+				handles = append(handles, f.Handle)
 			}
 			return handles
 		})
@@ -111,7 +106,7 @@ func (s *Store) Archive(ctx context.Context, day ArchivedDay, files DayFiles) er
 			return err
 		}
 		isDone, err := s.stepTowardsStub(ctx, c, day, files)
-		err = s.notice(err)
+		err = s.versions.Notice(err)
 		if s.jobs.unclaim(c, false); isDone || err != nil {
 			return err
 		}
@@ -120,38 +115,22 @@ func (s *Store) Archive(ctx context.Context, day ArchivedDay, files DayFiles) er
 
 // stepTowardsStub splits a segment that the day shares with others, or else writes the stub.
 func (s *Store) stepTowardsStub(ctx context.Context, c *claim, day ArchivedDay, files DayFiles) (isDone bool, _ error) {
-	j := fileJob{kind: archive, segments: where(c.Segments, day.overlaps), archiving: &archiving{ctx: ctx, ArchivedDay: day, files: dayCursor{DayFiles: files}}}
-	isUnsettled := func(f *segmentFile) bool {
-		return f.damaged.Load() || f.Provisional > c.State.Index || f.Deleted > c.removals.index
+	j := fileJob{kind: archive, segments: version.Where(c.Segments, day.overlaps), archiving: &archiving{ctx: ctx, ArchivedDay: day, files: dayCursor{DayFiles: files}}}
+	isUnsettled := func(f *version.SegmentFile) bool {
+		return f.Damaged.Load() || f.Provisional > c.State.Index || f.Deleted > c.removals.Index
 	}
 	if slices.ContainsFunc(j.segments, isUnsettled) {
 		return false, ErrUnsettled
 	}
 	j.freesADay = day.Source != ""
-	if i := slices.IndexFunc(j.segments, func(f *segmentFile) bool { return !isOfOneDay(f) }); i >= 0 {
+	if i := slices.IndexFunc(j.segments, func(f *version.SegmentFile) bool { return !version.IsOfOneDay(f) }); i >= 0 {
 		shared := j.segments[i]
-		j = fileJob{kind: split, segments: []*segmentFile{shared}, cuts: cutsOf(shared.Times), freesADay: j.freesADay}
+		j = fileJob{kind: split, segments: []*version.SegmentFile{shared}, cuts: cutsOf(shared.Times), freesADay: j.freesADay}
 		if shared.Size > s.throttleOf(j).room() {
 			return false, fmt.Errorf("%w: a segment of several days must be split first", ErrFull)
 		}
 	}
-	return j.kind == archive, s.mergeSegments(&layout{contents: &c.contents, conditions: conditions{removals: c.removals}}, j)
-}
-
-// archivingBytes returns about the most that one step towards a stub writes. That is the stub, or the parts of a
-// segment of several days, as far as the layout lets such a one grow.
-func (c *contents) archivingBytes() (most int64) {
-	const stubRowBytes = 48
-	local := where(c.Segments, (*segmentFile).isLocal)
-	longest := (&layout{total: sizeOf(local)}).longBytes()
-	for _, f := range local {
-		limit := longest
-		if isOfOneDay(f) {
-			limit = stubRowBytes * min(f.Fragments, int64(f.LastNumber-f.FirstNumber+1)+f.Samples/chunk.MaxSamples)
-		}
-		most = max(most, min(f.Size, limit))
-	}
-	return most
+	return j.kind == archive, s.mergeSegments(&layout{Contents: &c.Contents, conditions: conditions{removals: c.removals}}, j)
 }
 
 // An archiving is what makes a merge write a stub. It walks through the day's index beside the merge.
@@ -160,11 +139,11 @@ type archiving struct {
 	ArchivedDay
 	files dayCursor
 	// present are the rows of the day's stubs, whatever their source.
-	present keptRows
+	present output.KeptRows
 }
 
 // find returns the archive's fragments of the series that r is at, if those have just r's samples.
-func (a *archiving) find(row table.Row, r *reader, span piece.Range) ([]piece.Remote, error) {
+func (a *archiving) find(row table.Row, r *read.Reader, span piece.Range) ([]piece.Remote, error) {
 	found, err := a.files.seek(row.Key)
 	if err = cmp.Or(context.Cause(a.ctx), err); err != nil || found == nil {
 		return nil, err
@@ -174,7 +153,7 @@ func (a *archiving) find(row table.Row, r *reader, span piece.Range) ([]piece.Re
 		return nil, nil
 	}
 	// totalOfLayers fetches no chunk, but counts a time twice if two layers have it. So an excess is counted again, exactly.
-	own, err := totalOfLayers(r.layers, a.Start)
+	own, err := totalOfLayers(r.Layers, a.Start)
 	if err == nil && own.Count > archived.Count {
 		own, err = totalOfPieces(r, a.times())
 	}
@@ -186,9 +165,9 @@ func (a *archiving) find(row table.Row, r *reader, span piece.Range) ([]piece.Re
 
 // check reads the chunks to which no stub points yet. The backup has read them back, but that may be weeks ago.
 func (a *archiving) check(row table.Row, fragments []piece.Remote) error {
-	a.present.focus(row)
+	a.present.Focus(row)
 	for _, f := range fragments {
-		isPresent, err := a.present.has(f)
+		isPresent, err := a.present.Has(f)
 		if err == nil && !isPresent {
 			_, err = a.files.Chunks.Read(f.Block)
 		}
@@ -201,7 +180,7 @@ func (a *archiving) check(row table.Row, fragments []piece.Remote) error {
 
 // totalOfLayers adds up their fragments from start on.
 func totalOfLayers(layers []piece.Layer, start int64) (total chunk.Summary, _ error) {
-	times := noTimes
+	times := version.NoTimes
 	for _, layer := range layers {
 		fragment, err := layer.At(start)
 		for ; err == nil && fragment.Count > 0; fragment, err = layer.At(fragment.MaxTime + 1) {
@@ -217,7 +196,7 @@ func totalOfLayers(layers []piece.Layer, start int64) (total chunk.Summary, _ er
 }
 
 // totalOfPieces describes the samples of the series that r is at.
-func totalOfPieces(r *reader, span piece.Range) (total chunk.Summary, _ error) {
+func totalOfPieces(r *read.Reader, span piece.Range) (total chunk.Summary, _ error) {
 	for from := span.Start; from <= span.End; from = total.MaxTime + 1 {
 		p, err := r.Piece(from, span.End, piece.Summarized)
 		if err != nil || p.Count == 0 {
@@ -229,21 +208,14 @@ func totalOfPieces(r *reader, span piece.Range) (total chunk.Summary, _ error) {
 }
 
 // prepareStub sets up a merge's reader and writer for the stubs among its inputs, and returns its outputs' record.
-func (j fileJob) prepareStub(w *segmentWriter, r *reader) stub {
-	record := stubOf(j.segments)
-	if w.archiving = j.archiving; j.archiving != nil {
-		s := w.store
-		record, j.archiving.present = stub{Source: j.archiving.Source}, openRows(where(j.segments, (*segmentFile).isStub))
-		r.cursors.Archive = s.opts.Archive.Sequence(j.archiving.ctx, s.budget.job()/2)
+func (j fileJob) prepareStub(w *output.SegmentWriter, r *read.Reader) version.Stub {
+	record := version.StubOf(j.segments)
+	if j.archiving != nil {
+		w.Archived = j.archiving.find
+		s := w.Versions
+		record, j.archiving.present = version.Stub{Source: j.archiving.Source}, output.OpenRows(version.Where(j.segments, (*version.SegmentFile).IsStub))
+		r.Cursors.Archive = s.Archive.Sequence(j.archiving.ctx, s.Budget.Job()/2)
 	}
-	w.kept = openRows(where(j.segments, func(f *segmentFile) bool { return f.isStub() && f.Stub.Source == record.Source }))
+	w.Kept = output.OpenRows(version.Where(j.segments, func(f *version.SegmentFile) bool { return f.IsStub() && f.Stub.Source == record.Source }))
 	return record
-}
-
-// of returns the stub record for a merge's output. If s has no FirstSize yet, the output's size becomes that.
-func (s stub) of(output *segmentFile) stub {
-	if s.Source != "" {
-		s.FirstSize = cmp.Or(s.FirstSize, output.Size)
-	}
-	return s
 }

@@ -19,17 +19,18 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A testArchive is a bucket in memory, with a client.
 type testArchive struct {
 	*remote.Client
-	checks   *remote.Client
-	ledger   *flow.Ledger
-	objects  sync.Map
-	versions int
-	delay    time.Duration
-	isDown   atomic.Bool
+	checks    *remote.Client
+	ledger    *flow.Ledger
+	objects   sync.Map
+	published int
+	delay     time.Duration
+	isDown    atomic.Bool
 	// checkedBytes counts the chunks that were read from any DayFiles.
 	checkedBytes atomic.Int64
 }
@@ -64,8 +65,8 @@ type publishedDay struct {
 
 // backUp publishes a day of m, and deals its series to so many objects.
 func (a *testArchive) backUp(m model, start int64, objects int) publishedDay {
-	a.versions++
-	published := publishedDay{ArchivedDay: ArchivedDay{start, fmt.Sprint("version-", a.versions)}, in: a}
+	a.published++
+	published := publishedDay{ArchivedDay: ArchivedDay{start, fmt.Sprint("version-", a.published)}, in: a}
 	contents := make(map[string][]byte)
 	var encoder chunk.Encoder
 	for i, key := range slices.Sorted(maps.Keys(m)) {
@@ -107,7 +108,7 @@ func (d publishedDay) files() DayFiles {
 	if d.in == nil {
 		return DayFiles{}
 	}
-	return DayFiles{d.index(), countedChunks{d.in.checks.Sequence(context.Background(), readAheadBytes), &d.in.checkedBytes}}
+	return DayFiles{d.index(), countedChunks{d.in.checks.Sequence(context.Background(), version.ReadAheadBytes), &d.in.checkedBytes}}
 }
 
 type countedChunks struct {

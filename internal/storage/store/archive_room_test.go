@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // justFull returns a store that has filled its disk with a day whose stub is larger than the margin for writes.
@@ -41,7 +43,7 @@ func TestADayLeavesAFullDiskForTheArchive(t *testing.T) {
 			for later := range int64(8) {
 				a.saveNoise(10, epoch+later*day+1, 1)
 			}
-			if flush(a.t, a.Store); !slices.ContainsFunc(a.view.Load().Segments, func(f *segmentFile) bool { return !isOfOneDay(f) }) {
+			if flush(a.t, a.Store); !slices.ContainsFunc(a.versions.Current().Segments, func(f *version.SegmentFile) bool { return !version.IsOfOneDay(f) }) {
 				a.t.Fatal("no segment has several days")
 			}
 		},
@@ -52,7 +54,7 @@ func TestADayLeavesAFullDiskForTheArchive(t *testing.T) {
 				if a.archive(t, a.model, 1, a.Store); a.Full() {
 					t.Error("the disk is still full")
 				}
-				if stub := where(a.view.Load().Segments, (*segmentFile).isStub)[0]; stub.Size <= a.budget.diskMargin() {
+				if stub := version.Where(a.versions.Current().Segments, (*version.SegmentFile).IsStub)[0]; stub.Size <= a.versions.Budget.DiskMargin() {
 					t.Errorf("a stub of %d bytes needs no room of its own", stub.Size)
 				}
 				holds(t, a.Store, a.model)

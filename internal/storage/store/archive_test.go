@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // An archivedStore has some days of a sample each ten minutes, all of them archived.
@@ -74,7 +75,7 @@ func TestAChangeSinceTheBackupOutlivesArchiving(t *testing.T) {
 			change(a)
 			check(t, a.Archive(t.Context(), old.ArchivedDay, old.files()))
 			holds(t, a.Store, a.model)
-			if stubs := a.view.Load().Segments; len(stubs) != 1 || stubs[0].Size*4 > stubs[0].RemoteBytes {
+			if stubs := a.versions.Current().Segments; len(stubs) != 1 || stubs[0].Size*4 > stubs[0].RemoteBytes {
 				t.Errorf("the other series are not left to the archive: %+v", stubs[0])
 			}
 		})
@@ -84,7 +85,7 @@ func TestAChangeSinceTheBackupOutlivesArchiving(t *testing.T) {
 func TestAPurgeKeepsNoRowWhoseEndWasDeleted(t *testing.T) {
 	a := newArchivedStore(t, 20, 1, 1<<30)
 	a.delete(`{id="meter-0000000"}`, epoch+60*minute, epoch+day)
-	if flush(t, a.Store); len(a.view.Load().Tombstones) > 0 {
+	if flush(t, a.Store); len(a.versions.Current().Tombstones) > 0 {
 		t.Fatal("the deletion is not purged")
 	}
 	holds(t, a.Store, a.model)
@@ -139,7 +140,7 @@ func TestADeadArchiveFailsOnlyWhatNeedsAChunk(t *testing.T) {
 		a.read(stream.Request{Content: content, Label: "zone", Start: epoch, End: epoch + 4*day}, "*")
 	}
 	a.read(stream.Request{Start: epoch + 3*day, End: epoch + 4*day}, "*")
-	if left := len(a.view.Load().Tombstones); a.Requests.Load() > 0 || left > 0 {
+	if left := len(a.versions.Current().Tombstones); a.Requests.Load() > 0 || left > 0 {
 		t.Errorf("there were %d requests, and %d deletions are not purged", a.Requests.Load(), left)
 	}
 }
@@ -152,7 +153,7 @@ func TestACutAndRetentionFetchNothing(t *testing.T) {
 	}
 	flush(t, a.Store)
 	after := a.Archived()
-	if a.Requests.Load() > 0 || len(a.view.Load().Tombstones) > 0 || len(after.Sources) != 2 || after.Bytes > before/2 {
+	if a.Requests.Load() > 0 || len(a.versions.Current().Tombstones) > 0 || len(after.Sources) != 2 || after.Bytes > before/2 {
 		t.Errorf("after %d requests, %d bytes are %+v", a.Requests.Load(), before, after)
 	}
 }
@@ -174,7 +175,7 @@ func TestADeletionInsideAChunkHoldsUpNoListOrCut(t *testing.T) {
 			t.Error("the cut waits for the archive")
 		}
 		a.isDown.Store(false)
-		if time.Sleep(time.Hour); len(a.view.Load().Tombstones) > 0 {
+		if time.Sleep(time.Hour); len(a.versions.Current().Tombstones) > 0 {
 			t.Error("the stub is not purged once the archive is back")
 		}
 	})
@@ -211,7 +212,7 @@ func TestABadArchiveFailsReadsAndIsNoDamage(t *testing.T) {
 		},
 		"its topology has no archive": func(a *archivedStore) {
 			check(t, a.Close())
-			a.Client, a.Store = nil, openStore(t, Options{FS: a.fs})
+			a.Client, a.Store = nil, openStore(t, Options{FS: a.versions.FS})
 		},
 	} {
 		a := newArchivedStore(t, 5, 1, 1<<30)
@@ -300,8 +301,8 @@ func TestAWriteToArchivedDaysWaitsOnce(t *testing.T) {
 func TestAMendKeepsTheSoundRowsOfAStub(t *testing.T) {
 	a := newArchivedStore(t, 600, 1, 1<<30)
 	peer := newArchivedStore(t, 600, 1, 1<<30)
-	stub := a.view.Load().Segments[0]
-	flipBit(t, a.fs, stub.disk.Path, 0.3)
+	stub := a.versions.Current().Segments[0]
+	flipBit(t, a.versions.FS, stub.Disk.Path, 0.3)
 	scrubAll(t, a.Store)
 	check(t, mend(a.Store, peer.Store))
 	if left := a.Archived().Bytes; a.Requests.Load() > 0 || left < stub.RemoteBytes/2 || left == stub.RemoteBytes {
@@ -337,17 +338,17 @@ func TestADayThatIsAttachedInPartsBecomesOneStub(t *testing.T) {
 			}
 			a.jobs.update(func() { a.jobs.draining, a.jobs.turns = 0, []queue{rearrangements, segmentPurges} })
 			flush(t, a.Store)
-			if holds(t, a.Store, a.model); len(where(a.view.Load().Segments, (*segmentFile).isStub)) != 1 {
-				t.Errorf("after %s, the store has %d segments", name, len(a.view.Load().Segments))
+			if holds(t, a.Store, a.model); len(version.Where(a.versions.Current().Segments, (*version.SegmentFile).IsStub)) != 1 {
+				t.Errorf("after %s, the store has %d segments", name, len(a.versions.Current().Segments))
 			}
 		})
 	}
 }
 
 func TestStubsAreNeverPacked(t *testing.T) {
-	var c contents
+	var c version.Contents
 	for d := range int64(3 * maxSegments) {
-		f := &segmentFile{record: record{Number: d + 1, handle: new(handle)}, Stub: stub{Source: fmt.Sprint(d)}}
+		f := &version.SegmentFile{Record: version.Record{Number: d + 1, Handle: new(version.Handle)}, Stub: version.Stub{Source: fmt.Sprint(d)}}
 		f.Times.Start, f.Times.End, f.Size, f.Samples = epoch+d*day, epoch+d*day, 1000, 1000
 		c.Segments = append(c.Segments, f)
 	}

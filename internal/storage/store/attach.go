@@ -12,10 +12,13 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/output"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // Attaching gives a shard a day of the archive without reading its chunks. Unlike Archive it adds samples, so it goes
@@ -26,42 +29,42 @@ func (s *Store) JudgeAttachment(
 	pending *verdict.Pending, day ArchivedDay, offered []*piece.RemoteSeries,
 ) (_ *verdict.Verdict, counts catalog.Attached, _ error) {
 	judged := pending.Open(s.Applied) // before the view, which then has all of that
-	v, err := s.acquire()
+	v, err := s.versions.Acquire()
 	if err == nil {
-		defer v.release()
+		defer v.Release()
 		counts, err = s.judgeAttachment(v, judged, day, offered)
 	}
 	if err != nil {
 		pending.Close(judged, s.Applied())
-		return nil, catalog.Attached{}, s.notice(err)
+		return nil, catalog.Attached{}, s.versions.Notice(err)
 	}
 	return judged, counts, nil
 }
 
-func (s *Store) judgeAttachment(v *view, judged *verdict.Verdict, day ArchivedDay, offered []*piece.RemoteSeries) (counts catalog.Attached, err error) {
-	if day.Start < v.state.Cutoff {
-		return counts, fault.Expired(v.state.Cutoff)
+func (s *Store) judgeAttachment(v *version.View, judged *verdict.Verdict, day ArchivedDay, offered []*piece.RemoteSeries) (counts catalog.Attached, err error) {
+	if day.Start < v.Latest.Cutoff {
+		return counts, fault.Expired(v.Latest.Cutoff)
 	}
 	ids, numbers := make([]series.ID, len(offered)), make([]uint64, len(offered))
 	for i, one := range offered {
 		if err := s.checkAttachable(one); err != nil {
 			return counts, err
 		}
-		ids[i] = s.hasher.ID(one.Key)
+		ids[i] = s.versions.Hasher.ID(one.Key)
 	}
 	if err := s.findNumbers(v, ids, numbers); err != nil {
 		return counts, err
 	}
-	r, cmd := newViewReader(v, day.times()), command.Attachment{Day: day.Start, Source: day.Source}
-	defer r.close()
+	r, cmd := read.OfView(v, day.times()), command.Attachment{Day: day.Start, Source: day.Source}
+	defer r.Close()
 	// Another version's files may be the very damage that this one is to mend. Only a write would read them.
-	readsOthers := slices.ContainsFunc(v.Segments, func(f *segmentFile) bool { return f.isStub() && day.overlaps(f) && f.Stub.Source != day.Source })
+	readsOthers := slices.ContainsFunc(v.Segments, func(f *version.SegmentFile) bool { return f.IsStub() && day.overlaps(f) && f.Stub.Source != day.Source })
 	var newIDs []series.ID
 	hasRoom := s.CheckRoomFor(day) == nil
 	for i, one := range offered {
 		var own chunk.Summary
-		if r.numbers.has(numbers[i]) {
-			r.focus(one.Key, numbers[i], day.times())
+		if r.Numbers.Has(numbers[i]) {
+			r.Focus(one.Key, numbers[i], day.times())
 			if own, err = totalOfPieces(r, day.times()); err != nil {
 				return counts, err
 			}
@@ -93,12 +96,6 @@ func (s *Store) checkAttachable(one *piece.RemoteSeries) error {
 		return fault.New(fault.Unavailable, "the shard has been split meanwhile")
 	}
 	return one.Key.Validate()
-}
-
-// An attachedStub has the rows of one command. It lies in memory until that command's memtable is sealed.
-type attachedStub struct {
-	*segmentFile
-	index uint64
 }
 
 // maxAttached attached stubs make a seal due, since a scan of their day has to look into each.
@@ -135,20 +132,22 @@ func (s *Store) attach(ctx context.Context, index uint64, a command.Attachment) 
 	if err != nil {
 		return err
 	}
-	f.Stub.Source, f.Deleted, f.Replaced = a.Source, w.active.began, w.active.began
-	f.Stub = f.Stub.of(f)
+	f.Stub.Source, f.Deleted, f.Replaced = a.Source, w.active.Began, w.active.Began
+	f.Stub = f.Stub.Of(f)
 	if marked := s.machine.state.Marked; marked.Bitmap != nil {
 		for _, number := range w.commands.Numbers {
 			marked.Remove(number)
 		}
 	}
-	w.active.stubs++
-	w.active.stubBytes += 2 * f.Size // as a file in memory grows
-	w.active.replayCost += runCost * f.Fragments
+	w.active.Stubs++
+	w.active.StubBytes += 2 * f.Size // as a file in memory grows
+	w.active.ReplayCost += runCost * f.Fragments
 	s.machine.changes.note(index, f.Times)
 	s.lastAttachment.Store(index)
-	f.keys = &keyRange{a.Series[0].Key, a.Series[len(a.Series)-1].Key}
-	s.publish(func(v *view) { v.attached = append(slices.Clip(v.attached), &attachedStub{f, index}) })
+	f.Keys = &version.KeyRange{First: a.Series[0].Key, Last: a.Series[len(a.Series)-1].Key}
+	s.versions.Publish(func(v *version.View) {
+		v.Attached = append(slices.Clip(v.Attached), &version.AttachedStub{SegmentFile: f, Index: index})
+	})
 	return nil
 }
 
@@ -158,14 +157,14 @@ func IsAttachment(cmd []byte) bool { return command.KindOf(cmd) == command.Attac
 // LastAttachment returns the index of the last attachment that has added samples since the store was opened, or 0.
 func (s *Store) LastAttachment() uint64 { return s.lastAttachment.Load() }
 
-func (s *Store) stubInMemory(all []*piece.RemoteSeries, numbers []uint64) (*segmentFile, error) {
+func (s *Store) stubInMemory(all []*piece.RemoteSeries, numbers []uint64) (*version.SegmentFile, error) {
 	const name = "attached"
 	memory := vfs.NewMem()
-	out, err := tree.Create(memory, name, s.budget.buffer())
+	out, err := tree.Create(memory, name, s.versions.Budget.Buffer())
 	if err != nil {
 		return nil, err
 	}
-	w := segment.NewWriter(out, s.budget.buffer())
+	w := segment.NewWriter(out, s.versions.Budget.Buffer())
 	for i, one := range all {
 		for _, fragment := range one.Fragments {
 			if err := w.AddRemote(one.Key, numbers[i], fragment); err != nil {
@@ -173,46 +172,35 @@ func (s *Store) stubInMemory(all []*piece.RemoteSeries, numbers []uint64) (*segm
 			}
 		}
 	}
-	f := &segmentFile{record: record{handle: &handle{openArchive: s.openArchive}}}
-	f.users.Store(1) // it is never closed
+	f := &version.SegmentFile{Record: version.Record{Handle: &version.Handle{OpenArchive: s.versions.OpenArchive}}}
+	f.Users.Store(1) // it is never closed
 	if f.Info, err = w.Finish(); err == nil {
-		f.disk, err = disk.Open(memory, name)
+		f.Disk, err = disk.Open(memory, name)
 	}
 	return f, err
 }
 
-// gatherSegments sets v.Segments, and forgets the attached stubs that have been sealed.
-func (v *view) gatherSegments() {
-	if v.Segments = slices.Clip(v.contents.Segments); len(v.attached) == 0 {
-		return
-	}
-	v.attached = where(v.attached, func(f *attachedStub) bool { return f.index > v.State.Index })
-	for _, f := range v.attached {
-		v.Segments = append(v.Segments, f.segmentFile)
-	}
-}
-
 // sealAttached writes the stubs of the commands through an index to the disk. It returns what it has written even if it fails.
-func (s *Store) sealAttached(through uint64) (sealed []*segmentFile, _ error) {
-	var runs [][]*segmentFile // each of one memtable and one source, in the order of keys
-	for _, f := range where(s.view.Load().attached, func(f *attachedStub) bool { return f.index <= through }) {
-		i := slices.IndexFunc(runs, func(run []*segmentFile) bool {
+func (s *Store) sealAttached(through uint64) (sealed []*version.SegmentFile, _ error) {
+	var runs [][]*version.SegmentFile // each of one memtable and one source, in the order of keys
+	for _, f := range version.Where(s.versions.Current().Attached, func(f *version.AttachedStub) bool { return f.Index <= through }) {
+		i := slices.IndexFunc(runs, func(run []*version.SegmentFile) bool {
 			last := run[len(run)-1]
-			return last.Deleted == f.Deleted && last.Stub.Source == f.Stub.Source && joinedKeys(last, f.segmentFile) != nil
+			return last.Deleted == f.Deleted && last.Stub.Source == f.Stub.Source && joinedKeys(last, f.SegmentFile) != nil
 		})
 		if i < 0 {
 			i, runs = len(runs), append(runs, nil)
 		}
-		runs[i] = append(runs[i], f.segmentFile)
+		runs[i] = append(runs[i], f.SegmentFile)
 	}
 	for _, run := range runs {
-		written, err := s.writeSegments(nil, func(w *segmentWriter) error { return w.join(run) })
+		written, err := output.WriteSegments(s.versions, nil, func(w *output.SegmentWriter) error { return w.Join(run) })
 		if err != nil {
 			return sealed, err
 		}
 		f := written[0]
-		f.Stub, f.Deleted, f.Replaced, f.Since = stub{Source: run[0].Stub.Source}.of(f), run[0].Deleted, run[0].Replaced, through
-		f.keys, sealed = joinedKeys(run...), append(sealed, f)
+		f.Stub, f.Deleted, f.Replaced, f.Since = version.Stub{Source: run[0].Stub.Source}.Of(f), run[0].Deleted, run[0].Replaced, through
+		f.Keys, sealed = joinedKeys(run...), append(sealed, f)
 	}
 	return sealed, nil
 }

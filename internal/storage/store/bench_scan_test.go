@@ -146,7 +146,7 @@ func benchmarkTombstones(b *testing.B, pattern func(meter int) string) {
 	}
 	flush(b, f.store)
 	after, records := f.fastest(today, "*")
-	if n := len(f.store.view.Load().Tombstones); n != admitted || records != *benchSeries-admitted*20 {
+	if n := len(f.store.versions.Current().Tombstones); n != admitted || records != *benchSeries-admitted*20 {
 		b.Fatalf("%d tombstones leave %d series", n, records)
 	}
 	began := time.Now()
@@ -180,5 +180,5 @@ func BenchmarkMemtable(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(all)/float64(len(names)), "ranges-ns/series")
-	b.ReportMetric(float64(f.store.view.Load().memtableBytes())/float64(len(f.ids)**benchMinutes), "B/sample")
+	b.ReportMetric(float64(f.store.versions.Current().MemtableBytes())/float64(len(f.ids)**benchMinutes), "B/sample")
 }

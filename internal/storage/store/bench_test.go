@@ -252,7 +252,7 @@ func (f *fleet) scan(day int64, match string, content stream.Content) (records, 
 
 // scans reports the best of three for each kind of scan of one day, and then a cold one.
 func (f *fleet) scans(name string, day int64) {
-	f.ReportMetric(float64(len(f.store.view.Load().Segments)), name+"-segments")
+	f.ReportMetric(float64(len(f.store.versions.Current().Segments)), name+"-segments")
 	for _, kind := range []struct {
 		name, match string
 		content     stream.Content
@@ -281,8 +281,8 @@ func (f *fleet) scans(name string, day int64) {
 
 // evict takes the store's files out of the page cache.
 func (f *fleet) evict() {
-	for file := range f.store.view.Load().files {
-		opened := must(os.Open(file.disk.Path))
+	for file := range f.store.versions.Current().Files {
+		opened := must(os.Open(file.Disk.Path))
 		pagecache.Release(opened)
 		check(f, opened.Close())
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A calendar is what the ticks have learned of the days that the writers are busy with.
@@ -23,19 +24,17 @@ type calendar struct {
 const (
 	// After so many ticks without a sample, the store counts as idle.
 	idleTicks = 3
-	// A day is being written while it takes over one sample in busyShare.
-	busyShare = 16
 )
 
 // lastMergeDelay spreads the last merges of a fleet over five hours. They leave
 // the first hour of a day to the export of the day before.
-func lastMergeDelay(id Identity) time.Duration { return time.Hour + spread(id, 5*time.Hour) }
+func lastMergeDelay(id version.Identity) time.Duration { return time.Hour + spread(id, 5*time.Hour) }
 
 // next returns the calendar after a tick, given the samples since the last one and the starts of the store's days.
-func (c calendar) next(now time.Time, recent *dayCounts, days []int64) calendar {
-	c.now, c.busyDays, c.scattered = now.UnixMilli(), recent.above(busyShare), recent.scattered()
+func (c calendar) next(now time.Time, recent *version.DayCounts, days []int64) calendar {
+	c.now, c.busyDays, c.scattered = now.UnixMilli(), recent.Above(version.BusyShare), recent.Scattered()
 	c.idleTicks++
-	if recent.total > 0 {
+	if recent.Total > 0 {
 		c.idleTicks = 0
 	}
 	c.due, c.waiting = make(map[int64]bool), false

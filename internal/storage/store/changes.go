@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // maxChangedDays bounds the days that changes tells apart.
@@ -50,7 +51,7 @@ func (s *Store) Version(start, end int64) stream.Version {
 type changes struct {
 	mu     sync.Mutex
 	epoch  uint64            // is drawn anew after a change that no entry has made
-	days   map[uint64]uint64 // indexes, by dayNumber; only Apply writes it
+	days   map[uint64]uint64 // indexes, by DayNumber; only Apply writes it
 	anyDay uint64            // the last entry that may have changed days which days does not list
 
 	// latest spares all but an entry's first sample of a day the map. It is under Store.applying.
@@ -62,7 +63,7 @@ type changes struct {
 
 // last returns the last entry that may have changed a sample from start to end.
 func (c *changes) last(start, end int64) uint64 {
-	first, last, changed := dayNumber(max(start, series.MinTime)), dayNumber(min(end, series.MaxTime)), c.anyDay
+	first, last, changed := version.DayNumber(max(start, series.MinTime)), version.DayNumber(min(end, series.MaxTime)), c.anyDay
 	for day, index := range c.days {
 		if first <= day && day <= last {
 			changed = max(changed, index)
@@ -79,7 +80,7 @@ func (c *changes) noteSample(index uint64, t int64) {
 
 func (c *changes) noteDay(index uint64, t int64) {
 	c.latest.index, c.latest.start = index, chunk.WindowStart(t)
-	if c.days[dayNumber(t)] != index {
+	if c.days[version.DayNumber(t)] != index {
 		c.note(index, piece.Range{Start: t, End: t})
 	}
 }
@@ -90,7 +91,7 @@ func (c *changes) note(index uint64, times piece.Range) {
 	if times.Start > times.End {
 		return
 	}
-	first, last := dayNumber(times.Start), dayNumber(times.End)
+	first, last := version.DayNumber(times.Start), version.DayNumber(times.End)
 	if uint64(len(c.days))+last-first >= maxChangedDays {
 		c.anyDay, c.days = index, nil
 		return

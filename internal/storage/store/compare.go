@@ -8,18 +8,19 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/head"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A comparison finds out which samples of a write the store has already. Many may run at once, beside Apply.
 // It goes through all items with what is in memory, and then reads files for those that are still in doubt.
 type comparison struct {
 	store *Store
-	view  *view
+	view  *version.View
 	sheet *verdict.Sheet
 	// replaces says that only the cutoff can refuse a sample.
 	replaces   bool
 	readsFiles bool
-	memtables  []*memtable // the newest first
+	memtables  []*version.Memtable // the newest first
 	sealed     sealedFilter
 	// deletedUnsealed bounds the times of the deletions that hide samples of a memtable. It takes a key to apply one.
 	deletedUnsealed piece.Range
@@ -42,16 +43,16 @@ type doubt struct {
 var comparisons = sync.Pool{New: func() any { return new(comparison) }}
 
 // compare makes v the verdict on a write. The view must have all entries through v's base.
-func (s *Store) compare(view *view, v *verdict.Verdict, w verdict.Write, reading *Reading) (err error) {
+func (s *Store) compare(view *version.View, v *verdict.Verdict, w verdict.Write, reading *Reading) (err error) {
 	c := comparisons.Get().(*comparison)
 	defer c.recycle()
 	c.store, c.view, c.replaces = s, view, command.KindOf(w.Command) == command.Replace
-	c.readsFiles, c.memtables = reading != nil, slices.AppendSeq(c.memtables, view.memtables)
-	c.deletedUnsealed = view.tombstones.timesAfter(c.memtables[0].began)
+	c.readsFiles, c.memtables = reading != nil, slices.AppendSeq(c.memtables, view.Memtables)
+	c.deletedUnsealed = view.Deletions.TimesAfter(c.memtables[0].Began)
 	slices.Reverse(c.memtables)
-	c.sealed = sealedFilter{index: &s.sealed, segments: view.Segments, times: timesOf(view.Segments), near: c.sealed.near}
+	c.sealed = sealedFilter{index: &s.sealed, segments: view.Segments, times: version.TimesOf(view.Segments), near: c.sealed.near}
 
-	w.Cutoff = view.state.Cutoff
+	w.Cutoff = view.Latest.Cutoff
 	if c.sheet, err = v.Begin(w); err != nil {
 		return err
 	}
@@ -80,8 +81,8 @@ const lockedSamples = 1024
 
 // compareInMemory takes the next items, and reports whether more may follow.
 func (c *comparison) compareInMemory() (more bool, _ error) {
-	c.view.active.mu.RLock()
-	defer c.view.active.mu.RUnlock()
+	c.view.Active.Mu.RLock()
+	defer c.view.Active.Mu.RUnlock()
 	c.sealed.index.mu.RLock()
 	defer c.sealed.index.mu.RUnlock()
 	c.sealed.measure()
@@ -107,11 +108,11 @@ func (c *comparison) compareInMemory() (more bool, _ error) {
 
 // warm sets c.near for a group of items, and loads their series into the processor's cache.
 func (c *comparison) warm(items []command.Item) {
-	numbers, times := c.numbers[:len(items)], noTimes
+	numbers, times := c.numbers[:len(items)], version.NoTimes
 	for i := range items {
 		numbers[i], times = items[i].Number, times.Hull(piece.Range{Start: items[i].Time, End: items[i].Time})
 		if items[i].Value == nil {
-			times = allTimes
+			times = version.AllTimes
 		}
 	}
 	if c.sealed.times.Overlaps(times) {
@@ -119,7 +120,7 @@ func (c *comparison) warm(items []command.Item) {
 	}
 	c.near = c.near[:0]
 	for _, m := range c.memtables {
-		if h := m.samples; !c.replaces && h.Times.Overlaps(times) {
+		if h := m.Samples; !c.replaces && h.Times.Overlaps(times) {
 			// Late samples come in rows, so the first tells whether more than the newest times will be needed.
 			h.Warm(numbers, items[0].Value != nil && h.MayHold(items[0].Number, items[0].Time))
 			c.near = append(c.near, h)
@@ -140,7 +141,7 @@ func (c *comparison) mayBeUnsealed(number uint64, start int64) bool {
 // isFree reports whether a single sample can be accepted without a closer look, as a live one can.
 func (c *comparison) isFree(item *command.Item) bool {
 	t := item.Time
-	return !c.mayBeUnsealed(item.Number, t) && t >= c.view.state.Cutoff &&
+	return !c.mayBeUnsealed(item.Number, t) && t >= c.view.Latest.Cutoff &&
 		(c.replaces || t > c.sealed.times.End || !c.sealed.mayHold(item.Number, piece.Range{Start: t, End: t}))
 }
 

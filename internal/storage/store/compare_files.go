@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/table"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // readingBytes is what a comparison holds to read files.
@@ -55,18 +56,18 @@ type fileComparison struct {
 	reading *Reading
 
 	keys       keyFinder
-	tombstones *tombstoneFinder
+	tombstones *version.TombstoneFinder
 	deleted    piece.Range // bounds their times
 	pool       *segment.Pool
-	cursors    map[*segmentFile]*segment.Cursor
+	cursors    map[*version.SegmentFile]*segment.Cursor
 	located    segment.Located
 	core       coreShare
 
 	// These are of the open case.
-	matched []*tombstone
+	matched []*version.Tombstone
 	hidden  []piece.Range
 
-	candidates [warmItems][]*segmentFile // of a group of items
+	candidates [warmItems][]*version.SegmentFile // of a group of items
 }
 
 // prefetchItems bounds what the page cache of the smallest node has to hold for a prefetch.
@@ -105,8 +106,8 @@ func (c *fileComparison) run(of *comparison, reading *Reading) error {
 
 func (c *fileComparison) begin(of *comparison, reading *Reading) {
 	c.comparison, c.reading, c.keys = of, reading, keyFinder{view: of.view}
-	c.tombstones, c.deleted = of.view.tombstones.pickAll(), of.view.tombstones.timesAfter(0)
-	c.pool, c.cursors = segment.NewPool(readingBytes/2), make(map[*segmentFile]*segment.Cursor)
+	c.tombstones, c.deleted = of.view.Deletions.PickAll(), of.view.Deletions.TimesAfter(0)
+	c.pool, c.cursors = segment.NewPool(readingBytes/2), make(map[*version.SegmentFile]*segment.Cursor)
 	if reading.Archive != nil {
 		c.pool.Archive = reading.Archive
 	}
@@ -120,17 +121,17 @@ func (c *fileComparison) end() {
 }
 
 // settle compares an item, or defers it if a file cannot be read.
-func (c *fileComparison) settle(d *doubt, segments []*segmentFile) error {
+func (c *fileComparison) settle(d *doubt, segments []*version.SegmentFile) error {
 	open, err := c.sheet.Open(d.index, &d.item)
 	if err != nil {
 		return err
 	}
 	if givenUp := c.reading.givenUp; givenUp == nil {
-		err = c.store.notice(c.compareCase(open, d.isSealed, segments))
+		err = c.store.versions.Notice(c.compareCase(open, d.isSealed, segments))
 	} else {
 		open.CompareEach(func() bool {
 			span := open.Span()
-			failure := c.store.notice(c.compareCase(open, d.isSealed, segments))
+			failure := c.store.versions.Notice(c.compareCase(open, d.isSealed, segments))
 			if errors.Is(failure, ErrCorrupt) {
 				givenUp.samples, givenUp.times = givenUp.samples+1, givenUp.times.Hull(span)
 			} else if failure != nil {
@@ -152,7 +153,7 @@ func (c *fileComparison) settle(d *doubt, segments []*segmentFile) error {
 }
 
 // compareCase goes through the memtables and the segments, the newest first, until no sample is left.
-func (c *fileComparison) compareCase(open *verdict.Case, isSealed bool, segments []*segmentFile) error {
+func (c *fileComparison) compareCase(open *verdict.Case, isSealed bool, segments []*version.SegmentFile) error {
 	if err := c.matchTombstones(open); err != nil {
 		return err
 	}
@@ -160,9 +161,9 @@ func (c *fileComparison) compareCase(open *verdict.Case, isSealed bool, segments
 		if isSealed {
 			break
 		}
-		m.mu.RLock()
-		err := open.CompareHead(m.samples, open.Number, c.deletedAfter(m.began))
-		if m.mu.RUnlock(); err != nil {
+		m.Mu.RLock()
+		err := open.CompareHead(m.Samples, open.Number, c.deletedAfter(m.Began))
+		if m.Mu.RUnlock(); err != nil {
 			return err
 		}
 	}
@@ -187,12 +188,12 @@ func (c *fileComparison) matchTombstones(open *verdict.Case) error {
 	if !c.deleted.Overlaps(open.Span()) {
 		return nil
 	}
-	spared := c.view.tombstones.sparedIn(c.view, c.store.budget.spared())
-	if spared.has(open.Number) {
+	spared := c.view.Deletions.SparedIn(c.view, c.store.versions.Budget.Spared())
+	if spared.Has(open.Number) {
 		return nil
 	}
 	if c.reading.givenUp == nil {
-		c.store.buildAfter(&spared.lookups, int64(len(spared.words)), func() error {
+		c.store.buildAfter(&spared.Lookups, int64(len(spared.Words)), func() error {
 			return c.store.surveySpared(c.view, c.reading.noteProgress)
 		})
 	}
@@ -200,8 +201,8 @@ func (c *fileComparison) matchTombstones(open *verdict.Case) error {
 	if err != nil || key == nil {
 		return err
 	}
-	if c.matched = c.tombstones.appendMatches(c.matched, key); len(c.matched) == 0 {
-		spared.add(open.Number)
+	if c.matched = c.tombstones.AppendMatches(c.matched, key); len(c.matched) == 0 {
+		spared.Add(open.Number)
 	}
 	return nil
 }
@@ -211,22 +212,22 @@ func (c *fileComparison) deletedAfter(index uint64) []piece.Range {
 	c.hidden = c.hidden[:0]
 	for _, t := range c.matched {
 		if t.Index > index {
-			c.hidden = append(c.hidden, t.times)
+			c.hidden = append(c.hidden, t.Times)
 		}
 	}
 	return c.hidden
 }
 
-func (c *fileComparison) compareSegment(open *verdict.Case, f *segmentFile) error {
+func (c *fileComparison) compareSegment(open *verdict.Case, f *version.SegmentFile) error {
 	deleted := c.deletedAfter(f.Deleted)
-	if l := f.useLocator(); l != nil {
+	if l := f.UseLocator(); l != nil {
 		c.located.Focus(l, open.Number)
 		return open.Compare(&c.located, deleted)
 	}
 	switch cursor, err := c.focusCursor(f, open.Number); {
 	case cursor == nil:
 		return err
-	case f.isStub() && c.reading.Fetch != nil:
+	case f.IsStub() && c.reading.Fetch != nil:
 		return c.reading.compareStub(open, cursor, deleted)
 	default:
 		return open.Compare(cursor, deleted)
@@ -234,14 +235,14 @@ func (c *fileComparison) compareSegment(open *verdict.Case, f *segmentFile) erro
 }
 
 // focusCursor returns nil if the store has no key for the series.
-func (c *fileComparison) focusCursor(f *segmentFile, number uint64) (*segment.Cursor, error) {
+func (c *fileComparison) focusCursor(f *version.SegmentFile, number uint64) (*segment.Cursor, error) {
 	key, err := c.keys.keyOf(number)
 	if err != nil || key == nil {
 		return nil, err
 	}
 	cursor := c.cursors[f]
 	if cursor == nil {
-		cursor = c.pool.Cursor(f.open(), 0)
+		cursor = c.pool.Cursor(f.Open(), 0)
 		c.cursors[f] = cursor
 	}
 	cursor.Rewind()
@@ -270,7 +271,7 @@ func (c *fileComparison) findCandidates(doubts []doubt) {
 		}
 	}
 	for _, f := range c.candidates[0] {
-		if l := f.locator.Load(); l != nil {
+		if l := f.Locator.Load(); l != nil {
 			l.Warm(numbers)
 		}
 	}
@@ -283,8 +284,8 @@ func (c *fileComparison) prefetch(doubts []doubt) {
 			c.findCandidates(doubts[i:min(i+warmItems, len(doubts))])
 		}
 		for _, f := range c.candidates[i%warmItems] {
-			p := tree.Prefetcher{File: f.disk}
-			if l := f.useLocator(); l != nil {
+			p := tree.Prefetcher{File: f.Disk}
+			if l := f.UseLocator(); l != nil {
 				l.Prefetch(&p, d.item.Number, d.span.Start)
 			} else if !c.reading.GoesOn() {
 				return
@@ -298,7 +299,7 @@ func (c *fileComparison) prefetch(doubts []doubt) {
 
 // A keyFinder finds the keys of a view's series by their numbers.
 type keyFinder struct {
-	view    *view
+	view    *version.View
 	finders []*table.Finder // made when they are needed
 	number  uint64
 	key     series.Key // of that number
@@ -317,13 +318,13 @@ func (k *keyFinder) keyOf(number uint64) (_ series.Key, err error) {
 }
 
 func (k *keyFinder) find(number uint64) (series.Key, error) {
-	for m := range k.view.memtables {
-		if key := m.series.Key(number); key != nil {
+	for m := range k.view.Memtables {
+		if key := m.Series.Key(number); key != nil {
 			return key, nil
 		}
 	}
 	tables := k.view.Tables
-	i := slices.IndexFunc(tables, func(f *tableFile) bool { return f.numbers().has(number) })
+	i := slices.IndexFunc(tables, func(f *version.TableFile) bool { return f.NumberRange().Has(number) })
 	if i < 0 {
 		return nil, nil
 	}
@@ -331,7 +332,7 @@ func (k *keyFinder) find(number uint64) (series.Key, error) {
 		k.finders = make([]*table.Finder, len(tables))
 	}
 	if k.finders[i] == nil {
-		k.finders[i] = tables[i].open().Finder()
+		k.finders[i] = tables[i].Open().Finder()
 	}
 	return k.finders[i].Key(number)
 }

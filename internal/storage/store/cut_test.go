@@ -11,9 +11,10 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
-func copyAs(t *testing.T, source *Store, id Identity) (*Store, error) {
+func copyAs(t *testing.T, source *Store, id version.Identity) (*Store, error) {
 	flush(t, source)
 	snapshot, fs := must(source.Snapshot()), vfs.NewMem()
 	defer snapshot.Close()
@@ -29,8 +30,8 @@ func TestACutLeavesEachSideItsHalf(t *testing.T) {
 	long.Only(t)
 	for _, by := range []string{"", "device"} {
 		synctest.Test(t, func(t *testing.T) {
-			id, fs := Identity{Cluster: testID.Cluster, Shards: 1, ShardBy: by}, vfs.NewMem()
-			childID := Identity{Cluster: testID.Cluster, Shards: 1, Shard: 1, ShardBy: by}
+			id, fs := version.Identity{Cluster: testID.Cluster, Shards: 1, ShardBy: by}, vfs.NewMem()
+			childID := version.Identity{Cluster: testID.Cluster, Shards: 1, Shard: 1, ShardBy: by}
 			check(t, Format(fs, "/parent", id))
 			parent := must(Open("/parent", id, Options{FS: fs}))
 			defer parent.Close()
@@ -60,7 +61,7 @@ func TestACutLeavesEachSideItsHalf(t *testing.T) {
 						t.Fatalf("shard %d takes %v, which is the other's", shard, series.Key(key))
 					}
 				}
-				again := must(copyAs(t, s, s.id))
+				again := must(copyAs(t, s, s.versions.ID))
 				holds(t, again, halves[shard])
 				if stats := again.Stats(); stats.Series != int64(len(halves[shard])) || stats.DiskBytes > whole*2/3 {
 					t.Errorf("shard %d keeps %d series in %d bytes of %d", shard, stats.Series, stats.DiskBytes, whole)
@@ -72,7 +73,7 @@ func TestACutLeavesEachSideItsHalf(t *testing.T) {
 			if parent.IsUnchangedSince(mark, 0, 1) {
 				t.Error("a tally from before the cut still holds")
 			}
-			if _, err := copyAs(t, parent, childID); !errors.Is(err, ErrWrongDisk) {
+			if _, err := copyAs(t, parent, childID); !errors.Is(err, version.ErrWrongDisk) {
 				t.Errorf("the child copies its parent after the cut: %v", err)
 			}
 		})

@@ -8,11 +8,10 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/storage/store/budget"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
-
-// maxTombstones bounds the deletions that wait to be purged, since the manifest lists them.
-const maxTombstones = 4096
 
 // PrepareDeletion returns the command that deletes the selected series' samples from start to end, inclusive.
 //
@@ -26,13 +25,13 @@ func (s *Store) PrepareDeletion(selectors []selector.Selector, start, end int64)
 	if err != nil {
 		return nil, err
 	}
-	if t.work > maxTombstoneWork {
+	if t.Work > version.MaxTombstoneWork {
 		// Alternatives that have too many states together may have few each.
-		if split, err := s.draftTombstone(t.filter.Split(MaxCommandBytes), start, end); err == nil && split.work < t.work {
+		if split, err := s.draftTombstone(t.Filter.Split(MaxCommandBytes), start, end); err == nil && split.Work < t.Work {
 			t = split
 		}
 	}
-	if err := t.checkWork(); err != nil {
+	if err := checkWork(t); err != nil {
 		return nil, err
 	}
 	if err := s.admitDeletion(t); err != nil {
@@ -42,7 +41,7 @@ func (s *Store) PrepareDeletion(selectors []selector.Selector, start, end int64)
 }
 
 // draftTombstone compiles a deletion that is within the limits on size.
-func (s *Store) draftTombstone(selectors []selector.Selector, start, end int64) (*tombstone, error) {
+func (s *Store) draftTombstone(selectors []selector.Selector, start, end int64) (*version.Tombstone, error) {
 	cmd := command.Deletion{Selectors: selectors, Start: start, End: end}.Encode()
 	if len(cmd) > MaxCommandBytes {
 		return nil, fault.New(fault.BadRequest, "the selectors of a deletion have %d bytes; the limit is %d",
@@ -51,7 +50,7 @@ func (s *Store) draftTombstone(selectors []selector.Selector, start, end int64) 
 	if _, err := command.DecodeDeletion(cmd); err != nil {
 		return nil, fault.New(fault.BadRequest, "a deletion has an unknown kind of matcher")
 	}
-	limit := s.budget.tombstones()
+	limit := s.versions.Budget.Tombstones()
 	held, err := selector.HeldBytes(selectors, limit)
 	if err != nil {
 		return nil, err
@@ -60,27 +59,27 @@ func (s *Store) draftTombstone(selectors []selector.Selector, start, end int64) 
 		return nil, fault.New(fault.BadRequest, "the regular expressions of a deletion would take %d bytes when compiled, "+
 			"and this storage node's memory allows %d; list plain values, as in a|b|c, or send several deletions", held, limit)
 	}
-	t := &tombstone{Command: cmd, bytes: held + tombstoneOverhead(cmd, selectors)}
-	return t, t.compile()
+	t := &version.Tombstone{Command: cmd, Bytes: held + version.TombstoneOverhead(cmd, selectors)}
+	return t, t.Compile()
 }
 
-func (s *Store) admitDeletion(t *tombstone) error {
-	v := s.view.Load()
-	waiting, ofAll := len(v.tombstones.all), len(t.filter) == 1 && len(t.filter[0]) == 0
-	if !ofAll && s.Full() && !s.hasRoomToList(v.tombstones.all, t) {
+func (s *Store) admitDeletion(t *version.Tombstone) error {
+	v := s.versions.Current()
+	waiting, ofAll := len(v.Deletions.All), len(t.Filter) == 1 && len(t.Filter[0]) == 0
+	if !ofAll && s.Full() && !s.hasRoomToList(v.Deletions.All, t) {
 		return errCannotPurge(waiting)
 	}
-	_, unsealed := v.countFrozen()
-	unpurged := waiting >= maxTombstones || waiting > 0 && v.tombstones.bytes+t.bytes > s.budget.tombstones() ||
-		t.work > 0 && v.tombstones.work+t.work > maxTombstoneWork
-	if !unpurged && unsealed < maxFrozen/4 {
+	_, unsealed := v.CountFrozen()
+	unpurged := waiting >= budget.MaxTombstones || waiting > 0 && v.Deletions.Bytes+t.Bytes > s.versions.Budget.Tombstones() ||
+		t.Work > 0 && v.Deletions.Work+t.Work > version.MaxTombstoneWork
+	if !unpurged && unsealed < version.MaxFrozen/4 {
 		return nil
 	}
-	if !s.Full() && (unsealed >= maxFrozen/4 || !s.lacksRoomToPurge(v)) {
+	if !s.Full() && (unsealed >= version.MaxFrozen/4 || !s.lacksRoomToPurge(v)) {
 		return ErrBusy
 	}
 	// On a full disk no more samples come, so the memtables do not grow. And a deletion of all series may free whole days.
-	if !unpurged || ofAll && waiting < 2*maxTombstones {
+	if !unpurged || ofAll && waiting < 2*budget.MaxTombstones {
 		return nil
 	}
 	return errCannotPurge(waiting)
@@ -93,7 +92,7 @@ func errCannotPurge(waiting int) error {
 
 // hasRoomToList reports whether a manifest that lists t too could still be replaced by the next one.
 // Otherwise no file could be dropped any more. The limit also leaves most of what the log holds back.
-func (s *Store) hasRoomToList(waiting []*tombstone, t *tombstone) bool {
+func (s *Store) hasRoomToList(waiting []*version.Tombstone, t *version.Tombstone) bool {
 	const (
 		entryBytes = 32      // beside the command, once it is compressed
 		copies     = 4       // two in each of two manifests
@@ -103,7 +102,7 @@ func (s *Store) hasRoomToList(waiting []*tombstone, t *tombstone) bool {
 	for _, other := range waiting {
 		listed += entryBytes + len(other.Command)
 	}
-	room, err := s.reserve.manifestRoom()
+	room, err := s.versions.Reserve.ManifestRoom()
 	// A quarter is left for the files' entries, and for deletions of all series.
 	return err != nil || listed <= fewBytes || uint64(copies*listed) <= room/4*3
 }
@@ -112,33 +111,33 @@ func (s *Store) hasRoomToList(waiting []*tombstone, t *tombstone) bool {
 // limit is no bound for a replica that catches up, which gets in seconds what the leader took hours to purge.
 // It must not be called under s.applying, which the ticks and the mends that purges depend on may need.
 func (s *Store) awaitTombstoneRoom(ctx context.Context, cmd []byte) error {
-	t, isDeletion := tombstone{Command: cmd}, command.Deletes(cmd)
+	t, isDeletion := version.Tombstone{Command: cmd}, command.Deletes(cmd)
 	if isDeletion {
-		if err := t.measure(); err != nil {
+		if err := t.Measure(); err != nil {
 			return err
 		}
 	}
-	hasRoom := func(v *view) bool {
-		return v.backlog == 0 && (!isDeletion || s.budget.holdsTombstone(len(v.tombstones.all), v.tombstones.bytes, t.bytes))
+	hasRoom := func(v *version.View) bool {
+		return v.Backlog == 0 && (!isDeletion || s.versions.Budget.HoldsTombstone(len(v.Deletions.All), v.Deletions.Bytes, t.Bytes))
 	}
-	if hasRoom(s.view.Load()) {
+	if hasRoom(s.versions.Current()) {
 		return nil
 	}
 	q := &s.jobs
 	q.update(func() { q.sealErr = nil })
-	err := q.await(ctx, func() (bool, error) { return hasRoom(s.view.Load()) || !q.sealing && q.jobs == 0, nil })
-	if v := s.view.Load(); err == nil && !hasRoom(v) {
-		return fmt.Errorf("%d deletions cannot be purged, and leave no room for more: %w", len(v.tombstones.all), s.purgeObstacle(v))
+	err := q.await(ctx, func() (bool, error) { return hasRoom(s.versions.Current()) || !q.sealing && q.jobs == 0, nil })
+	if v := s.versions.Current(); err == nil && !hasRoom(v) {
+		return fmt.Errorf("%d deletions cannot be purged, and leave no room for more: %w", len(v.Deletions.All), s.purgeObstacle(v))
 	}
 	return err
 }
 
 // purgeObstacle says why tombstones wait although no job runs.
-func (s *Store) purgeObstacle(v *view) error {
+func (s *Store) purgeObstacle(v *version.View) error {
 	switch {
-	case s.err() != nil:
-		return s.err()
-	case slices.ContainsFunc(slices.Collect(v.files), func(f file) bool { return f.damaged.Load() }):
+	case s.versions.Err() != nil:
+		return s.versions.Err()
+	case slices.ContainsFunc(slices.Collect(v.Files), func(f version.File) bool { return f.Damaged.Load() }):
 		return ErrCorrupt
 	case s.Full() || s.lacksRoomToPurge(v):
 		return ErrFull
@@ -148,16 +147,16 @@ func (s *Store) purgeObstacle(v *view) error {
 }
 
 // lacksRoomToPurge reports whether a segment with deleted samples cannot be rewritten. That comes long before Full.
-func (s *Store) lacksRoomToPurge(v *view) bool {
-	room := s.jobRoom()
-	return slices.ContainsFunc(where(v.Segments, v.removals(true).hide), func(f *segmentFile) bool { return f.Size > room })
+func (s *Store) lacksRoomToPurge(v *version.View) bool {
+	room := s.versions.JobRoom()
+	return slices.ContainsFunc(version.Where(v.Segments, v.Removals(true).Hide), func(f *version.SegmentFile) bool { return f.Size > room })
 }
 
 // newTombstone keeps none of cmd's memory.
-func newTombstone(at *state, cmd []byte) (*tombstone, error) {
-	t := &tombstone{Index: at.Index, Generation: at.Generation, Command: bytes.Clone(cmd)}
-	if err := t.measure(); err != nil {
+func newTombstone(at *version.State, cmd []byte) (*version.Tombstone, error) {
+	t := &version.Tombstone{Index: at.Index, Generation: at.Generation, Command: bytes.Clone(cmd)}
+	if err := t.Measure(); err != nil {
 		return nil, err
 	}
-	return t, t.compile()
+	return t, t.Compile()
 }

@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 const (
@@ -38,14 +39,14 @@ func longList(i int) []byte {
 }
 
 func countCompiled(s *Store) (count int) {
-	v := s.view.Load()
+	v := s.versions.Current()
 	for _, t := range v.Tombstones {
-		if t.filter != nil {
+		if t.Filter != nil {
 			count++
 		}
 	}
-	for _, f := range v.frozen {
-		if f.tombstone != nil {
+	for _, f := range v.Frozen {
+		if f.Tombstone != nil {
 			count++
 		}
 	}
@@ -53,7 +54,7 @@ func countCompiled(s *Store) (count int) {
 }
 
 func readsSegment(op errorfs.Op) bool {
-	return op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, segmentSuffix)
+	return op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, version.SegmentSuffix)
 }
 
 func TestAStoreThatCatchesUpWaitsForItsPurges(t *testing.T) {
@@ -128,7 +129,7 @@ func TestAStoreThatCannotPurgeSaysWhyItAppliesNoMore(t *testing.T) {
 			if errors.Is(cause, ErrFull) {
 				sized.leaveFree(0)
 			} else {
-				s.view.Load().Segments[0].damaged.Store(true)
+				s.versions.Current().Segments[0].Damaged.Store(true)
 			}
 			var err error
 			for i := 0; i < longLists && err == nil; i++ {
@@ -138,7 +139,7 @@ func TestAStoreThatCannotPurgeSaysWhyItAppliesNoMore(t *testing.T) {
 				t.Fatalf("with %v, the last deletion gave %v", cause, err)
 			}
 			sized.leaveFree(1 << 30)
-			s.view.Load().Segments[0].damaged.Store(false)
+			s.versions.Current().Segments[0].Damaged.Store(false)
 			must(apply(s, longList(0)))
 		})
 	}
@@ -151,7 +152,7 @@ func TestAManifestWithTooManyDeletionsIsWorkedOffInTurns(t *testing.T) {
 		s := newStore(t, Options{FS: held, Memory: 1 << 30})
 		saveMinute(t, s, m, 0, 40, epoch)
 		flush(t, s)
-		s.view.Load().Segments[0].damaged.Store(true) // so that no purge takes the tombstones away
+		s.versions.Current().Segments[0].Damaged.Store(true) // so that no purge takes the tombstones away
 		for i := range longLists {
 			must(apply(s, longList(i)))
 			m.remove(filterFor(meter(i)), epoch, epoch)
@@ -160,13 +161,13 @@ func TestAManifestWithTooManyDeletionsIsWorkedOffInTurns(t *testing.T) {
 		for i := range int64(2 * fanIn) {
 			saveMinute(t, s, m, 0, 40, epoch+1+i)
 			flush(t, s)
-			for _, f := range s.view.Load().Segments {
-				f.damaged.Store(true)
+			for _, f := range s.versions.Current().Segments {
+				f.Damaged.Store(true)
 			}
 		}
 		check(t, s.Close())
 
-		first := s.view.Load().Segments[0].disk.Path
+		first := s.versions.Current().Segments[0].Disk.Path
 		held.hold(func(op errorfs.Op) bool { return readsSegment(op) && op.Path == first })
 		release := sync.OnceFunc(func() { close(held.released) })
 		defer time.AfterFunc(time.Hour, func() { t.Error("a refusal waits for the disk"); release() }).Stop()
@@ -198,7 +199,7 @@ func TestAManifestWithTooManyDeletionsIsWorkedOffInTurns(t *testing.T) {
 		holds(t, s, m)
 		synctest.Wait()
 		holds(t, s, m)
-		if n := len(s.view.Load().Tombstones); n > 0 {
+		if n := len(s.versions.Current().Tombstones); n > 0 {
 			t.Errorf("%d deletions are not purged", n)
 		}
 	})
@@ -218,10 +219,10 @@ func TestDeletionsBehindASlowSealShareTheMarksOfASweep(t *testing.T) {
 			}
 			applyAtOnce(t, s, deletion(s, meter(i), 0, 1))
 		}
-		copies := make(map[numberSet]bool)
-		for i, f := range s.view.Load().frozen {
-			if copies[f.end.Marked] = true; f.end.Marked.len() != int64(3-i/5) {
-				t.Errorf("deletion %d has the marks %v", i, f.end.Marked)
+		copies := make(map[version.NumberSet]bool)
+		for i, f := range s.versions.Current().Frozen {
+			if copies[f.End.Marked] = true; f.End.Marked.Len() != int64(3-i/5) {
+				t.Errorf("deletion %d has the marks %v", i, f.End.Marked)
 			}
 		}
 		if len(copies) != 2 {
@@ -249,10 +250,10 @@ func TestDeletionsHoldNoMoreThanTheyAreCharged(t *testing.T) {
 		for i := range 2000 {
 			must(apply(s, deletion(s, fmt.Sprintf(format, i), epoch, epoch)))
 		}
-		set := s.view.Load().tombstones
-		set.index()
-		if grown := heap() - before; grown > set.bytes {
-			t.Errorf("deletions like %s hold %d bytes, and are charged %d", format, grown, set.bytes)
+		set := s.versions.Current().Deletions
+		set.Index()
+		if grown := heap() - before; grown > set.Bytes {
+			t.Errorf("deletions like %s hold %d bytes, and are charged %d", format, grown, set.Bytes)
 		}
 	}
 }

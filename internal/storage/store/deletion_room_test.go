@@ -26,7 +26,7 @@ func TestAWholeDayCanBeDeletedWhileDeletionsWaitForRoom(t *testing.T) {
 		}
 		flush(t, s)
 		time.Sleep(time.Hour) // for the last merge, which leaves one segment of about 10 MiB
-		small.leaveFree(s.budget.diskMargin() + 1<<20)
+		small.leaveFree(s.versions.Budget.DiskMargin() + 1<<20)
 		holdPurges(s) // each deletion would start one that runs out of room, which only takes time
 
 		// Long lists take most of the memory for waiting deletions, and the smallest deletions take the rest.
@@ -44,7 +44,7 @@ func TestAWholeDayCanBeDeletedWhileDeletionsWaitForRoom(t *testing.T) {
 				synctest.Wait()
 			}
 		}
-		if waiting := len(s.view.Load().Tombstones); s.Full() || waiting == 0 {
+		if waiting := len(s.versions.Current().Tombstones); s.Full() || waiting == 0 {
 			t.Fatalf("the store is full: %v, and %d deletions wait", s.Full(), waiting)
 		}
 

@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A heldDisk keeps the operations that it picks waiting, until the end of the test or its release.
@@ -77,21 +78,21 @@ func TestDeletionsAndWritesGoOnWhileRewritesHang(t *testing.T) {
 			flush(t, s)
 		}
 		old := make(map[string]bool)
-		for _, f := range s.view.Load().Segments {
-			old[f.disk.Path] = true
+		for _, f := range s.versions.Current().Segments {
+			old[f.Disk.Path] = true
 		}
 		held.hold(func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileReadAt && old[op.Path] })
 		for i := range meters {
 			deleteAndWrite(t, s, m, deletion(s, meter(i), series.MinTime, series.MaxTime), i, epoch+days*day)
 			synctest.Wait()
 		}
-		if v := s.view.Load(); held.waiting.Load() == 0 || len(v.Tombstones) != meters || len(v.Segments) > days+12 {
+		if v := s.versions.Current(); held.waiting.Load() == 0 || len(v.Tombstones) != meters || len(v.Segments) > days+12 {
 			t.Errorf("%d reads hang, with %d tombstones and %d segments", held.waiting.Load(), len(v.Tombstones), len(v.Segments))
 		}
 		close(held.released)
 		holds(t, s, m)
 		synctest.Wait()
-		if n := len(s.view.Load().Tombstones); n > 0 {
+		if n := len(s.versions.Current().Tombstones); n > 0 {
 			t.Errorf("%d deletions are not purged", n)
 		}
 	})
@@ -117,7 +118,7 @@ func TestASlowSealHoldsUpDeletionsAndNoWrite(t *testing.T) {
 		holds(t, s, m)
 		close(held.released)
 		synctest.Wait()
-		if n := s.lastFile.Load(); n > 10 {
+		if n := s.versions.LastFile.Load(); n > 10 {
 			t.Errorf("the deletions made %d files", n)
 		}
 		deletion(s, meter(0), 0, 1)
@@ -132,18 +133,18 @@ func TestACostlyDeletionIsLeftToAPurge(t *testing.T) {
 		s := newStore(t, Options{FS: held})
 		saveMinute(t, s, m, 0, 40, epoch)
 		held.hold(func(op errorfs.Op) bool {
-			return op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, segmentSuffix)
+			return op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, version.SegmentSuffix)
 		})
 		costly := `{` + strings.Repeat(`id=~"(.*[a-z]){5}.*(0.*){6}7",`, 16) + `}`
 		applyAtOnce(t, s, deletion(s, costly, epoch, epoch))
 		m.remove(filterFor(costly), epoch, epoch)
 		synctest.Wait()
-		if f := s.view.Load().Segments[0]; s.Durable() != s.Applied() || f.Samples != 40 {
+		if f := s.versions.Current().Segments[0]; s.Durable() != s.Applied() || f.Samples != 40 {
 			t.Errorf("the seal has written %d samples", f.Samples)
 		}
 		close(held.released)
 		synctest.Wait()
-		if f := s.view.Load().Segments[0]; f.Samples != 39 {
+		if f := s.versions.Current().Segments[0]; f.Samples != 39 {
 			t.Errorf("the purge has left %d samples", f.Samples)
 		}
 		holds(t, s, m)

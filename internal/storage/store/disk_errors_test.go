@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // failingDisk gives EIO for the calls that fails accepts, while the flag is set.
@@ -24,7 +26,7 @@ func failingDisk(fails func(errorfs.Op) bool) (Options, *atomic.Bool) {
 
 func TestASealThatFailsLeavesNothingBehind(t *testing.T) {
 	opens := func(op errorfs.Op) bool {
-		return op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, segmentSuffix)
+		return op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, version.SegmentSuffix)
 	}
 	var hasRenamed atomic.Bool
 	for name, fails := range map[string]func(errorfs.Op) bool{
@@ -47,7 +49,7 @@ func TestASealThatFailsLeavesNothingBehind(t *testing.T) {
 			s.tick()
 			holds(t, s, want)
 			check(t, s.SealFailure())
-			if paths, _, err := s.list(); err != nil || len(paths) != s.Stats().Files {
+			if paths, _, err := s.versions.List(); err != nil || len(paths) != s.Stats().Files {
 				t.Errorf("the store has %d files, and its folder %v: %v", s.Stats().Files, paths, err)
 			}
 		})

@@ -6,15 +6,17 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // holdPurges keeps every job from the segments that s has now, until the returned function is called.
 func holdPurges(s *Store) (release func()) {
-	segments := s.view.Load().Segments
+	segments := s.versions.Current().Segments
 	mark := func(busy bool) {
 		s.jobs.update(func() {
 			for _, f := range segments {
-				f.busy = busy
+				f.Busy = busy
 			}
 		})
 	}
@@ -35,8 +37,8 @@ func TestALateInspectionRewritesOnlyTheDaysOfADroppedSeries(t *testing.T) {
 				}
 				flush(t, s)
 			}
-			before, release := s.view.Load().Segments, holdPurges(s)
-			s.jobs.update(func() { s.view.Load().Tables[0].busy = comesBack })
+			before, release := s.versions.Current().Segments, holdPurges(s)
+			s.jobs.update(func() { s.versions.Current().Tables[0].Busy = comesBack })
 
 			// A replica that catches up gets the deletion and the leader's sweep at once.
 			must(apply(s, deletion(s, meter(stray), math.MinInt64, math.MaxInt64)))
@@ -48,9 +50,9 @@ func TestALateInspectionRewritesOnlyTheDaysOfADroppedSeries(t *testing.T) {
 			release()
 			synctest.Wait()
 
-			v := s.view.Load()
-			rewritten := where(before, func(old *segmentFile) bool {
-				return !slices.ContainsFunc(v.Segments, func(f *segmentFile) bool { return f.Number == old.Number })
+			v := s.versions.Current()
+			rewritten := version.Where(before, func(old *version.SegmentFile) bool {
+				return !slices.ContainsFunc(v.Segments, func(f *version.SegmentFile) bool { return f.Number == old.Number })
 			})
 			if len(rewritten) != 1 || rewritten[0] != before[7] || len(v.Tombstones) > 0 {
 				t.Errorf("%d of %d days were rewritten, and %d deletions wait", len(rewritten), days, len(v.Tombstones))
@@ -82,7 +84,7 @@ func TestSeriesAreDroppedWhileDeletionsKeepWaiting(t *testing.T) {
 		}
 		release()
 		synctest.Wait()
-		if n := samplesOf(s.view.Load().Segments); n != meters-3*minutes {
+		if n := version.SamplesOf(s.versions.Current().Segments); n != meters-3*minutes {
 			t.Errorf("%d samples are on disk", n)
 		}
 		holds(t, s, m)

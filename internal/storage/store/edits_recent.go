@@ -11,7 +11,9 @@ import (
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A store remembers about 2,000 small edits.
@@ -26,8 +28,8 @@ type pastEdit struct {
 	isCut             bool
 }
 
-func pastDeletion(t *tombstone) pastEdit {
-	return pastEdit{index: t.Index, generation: t.Generation, times: t.times, deletion: bytes.Clone(t.Command), isCut: t.cut != nil}
+func pastDeletion(t *version.Tombstone) pastEdit {
+	return pastEdit{index: t.Index, generation: t.Generation, times: t.Times, deletion: bytes.Clone(t.Command), isCut: t.Cut != nil}
 }
 
 func pastReplacement(index uint64) pastEdit {
@@ -88,26 +90,26 @@ func (s *Store) MayHaveEdited(ctx context.Context, after, through uint64, select
 	if err != nil {
 		return true, err
 	}
-	v, err := s.acquire()
+	v, err := s.versions.Acquire()
 	if err != nil {
 		return true, err
 	}
-	defer v.release()
-	set := seriesSet{view: v, filter: selected.filter, keys: keys, numbers: make([]uint64, len(keys))}
+	defer v.Release()
+	set := seriesSet{view: v, filter: selected.Filter, keys: keys, numbers: make([]uint64, len(keys))}
 	ids := make([]series.ID, len(keys))
 	for i, key := range keys {
-		ids[i] = s.hasher.ID(key)
+		ids[i] = s.versions.Hasher.ID(key)
 	}
 	if err := s.findNumbers(v, ids, set.numbers); err != nil {
-		return true, s.notice(err)
+		return true, s.versions.Notice(err)
 	}
 	hasReplaced := false
 	for _, e := range edits {
-		if hasReplaced = hasReplaced || e.replaced != nil; e.isCut && hasReplaced && e.generation != v.generation() {
+		if hasReplaced = hasReplaced || e.replaced != nil; e.isCut && hasReplaced && e.generation != v.Generation() {
 			return true, nil // a replaced series may have left the table for the new shard
 		}
 		if isMet, err := set.meets(ctx, e); isMet || err != nil {
-			return true, s.notice(err)
+			return true, s.versions.Notice(err)
 		}
 	}
 	return false, nil
@@ -115,7 +117,7 @@ func (s *Store) MayHaveEdited(ctx context.Context, after, through uint64, select
 
 // A seriesSet has the series that a filter picks, and some keys. Those have numbers, or 0 if they are new.
 type seriesSet struct {
-	view    *view
+	view    *version.View
 	filter  selector.Filter
 	keys    []series.Key
 	numbers []uint64
@@ -131,17 +133,17 @@ func (set seriesSet) meets(ctx context.Context, e pastEdit) (bool, error) {
 	if e.isCut { // it changes no series that stays
 		return false, nil
 	}
-	t := &tombstone{Command: e.deletion}
-	if err := t.compile(); err != nil || slices.ContainsFunc(set.keys, t.filter.Matches) {
+	t := &version.Tombstone{Command: e.deletion}
+	if err := t.Compile(); err != nil || slices.ContainsFunc(set.keys, t.Filter.Matches) {
 		return true, err
 	}
 	switch {
-	case set.filter.Excludes(t.filter):
+	case set.filter.Excludes(t.Filter):
 		return false, nil
-	case set.filter.Implies(t.filter), e.generation != set.view.generation(): // the table may have lost the series since
+	case set.filter.Implies(t.Filter), e.generation != set.view.Generation(): // the table may have lost the series since
 		return true, nil
 	default:
-		return set.meetsFilter(t.filter)
+		return set.meetsFilter(t.Filter)
 	}
 }
 
@@ -165,14 +167,14 @@ func (set seriesSet) meetsFilter(other selector.Filter) (bool, error) {
 		}
 	}
 	var fresh []*table.Fresh
-	for m := range set.view.memtables {
-		if m.series.Len() > 0 {
-			fresh = append(fresh, m.series)
+	for m := range set.view.Memtables {
+		if m.Series.Len() > 0 {
+			fresh = append(fresh, m.Series)
 		}
 	}
 	var rows table.Merged
 	defer rows.Close()
-	err := rows.Seek(tableCursors(set.view.Tables, fresh, allNumbers, table.NewSelection(both, nil, false)), nil, nil)
+	err := rows.Seek(read.TableCursors(set.view.Tables, fresh, version.AllNumbers, table.NewSelection(both, nil, false)), nil, nil)
 	for ; err == nil && rows.Row().Key != nil; err = rows.Next() {
 		if key := rows.Row().Key; other.Matches(key) && set.filter.Matches(key) {
 			return true, nil

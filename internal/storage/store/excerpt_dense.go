@@ -1,51 +1,32 @@
 package store
 
 import (
-	"time"
-
 	"kestrelgrid.example/sluice/internal/model/stream"
-	"kestrelgrid.example/sluice/internal/storage/store/table"
-)
-
-// A scan is dense in an excerpt if it picks all of that one's series. A job makes hundreds of such scans, each of a range of
-// keys that is over before an ordinary reader has found out that its blocks follow one another, and that the disk is cold.
-// A dense scan knows both beforehand: its job will need all keys and pages, and the chunks of a batch of series lie end to end.
-
-const (
-	// maxDenseParts is how many have room for densePageBytes in what a reader's cursors may hold.
-	maxDenseParts  = 16
-	densePageBytes = 16 << 10
-	// announceEvery is how long an excerpt's keys and pages are taken to stay in the page cache.
-	announceEvery = time.Second
+	"kestrelgrid.example/sluice/internal/storage/store/read"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // isDenseIn reports whether the scan picks all series of e.
-func (in standIns) isDenseIn(e *excerpt) bool {
-	return e != nil && in.exact != nil && e.Subject == in.exact.name
-}
-
-// takeAnnouncement reports whether the caller is to announce the file's keys or pages.
-func (h *handle) takeAnnouncement() bool {
-	last, now := h.announced.Load(), time.Now().UnixNano()
-	return time.Duration(now-last).Abs() >= announceEvery && h.announced.CompareAndSwap(last, now)
+func (in standIns) isDenseIn(e *version.Excerpt) bool {
+	return e != nil && in.exact != nil && e.Subject == in.exact.Name
 }
 
 // prepareDense marks the dense segments of a walk that has just found its first series.
 // One without any fetches nothing: each quiet night of --last opens such a scan.
-func (in standIns) prepareDense(w *walk) error {
-	if in.exact == nil || w.row.Key == nil {
+func (in standIns) prepareDense(w *read.Walk) error {
+	if in.exact == nil || w.Row.Key == nil {
 		return nil
 	}
-	r, req := w.reader, w.req
-	dense := where(r.segments, func(f *segmentReader) bool { return in.isDenseIn(f.excerpt) })
-	if len(dense) > maxDenseParts {
+	r, req := w.Reader, w.Req
+	dense := version.Where(r.Segments, func(f *read.SegmentReader) bool { return in.isDenseIn(f.Excerpt) })
+	if len(dense) > version.MaxDenseParts {
 		return nil
 	}
 	var size, readAhead int64
 	for _, f := range dense {
-		size, readAhead = size+f.Size, readAhead+f.readAhead
-		if f.takeAnnouncement() {
-			if err := f.open().PrefetchAllPages(); err != nil {
+		size, readAhead = size+f.Size, readAhead+f.ReadAhead
+		if f.TakeAnnouncement() {
+			if err := f.Open().PrefetchAllPages(); err != nil {
 				return err
 			}
 		}
@@ -54,29 +35,12 @@ func (in standIns) prepareDense(w *walk) error {
 		return nil
 	}
 	for _, f := range dense {
-		f.cursor = f.pool.DenseCursor(f.open(), densePageBytes, readAhead*f.Size/size)
-		f.isDense = req.Content == stream.Samples
-		r.hasDense = f.isDense
+		f.Cursor = f.Pool.DenseCursor(f.Open(), version.DensePageBytes, readAhead*f.Size/size)
+		f.IsDense = req.Content == stream.Samples
+		r.HasDense = f.IsDense
 	}
-	if !r.hasDense {
+	if !r.HasDense {
 		return nil
 	}
-	return w.startBatch()
-}
-
-// expect tells the dense segments which series are read next.
-func (r *reader) expect(rows []table.Row) error {
-	if !r.hasDense || len(rows) == 0 {
-		return nil
-	}
-	first, last := rows[0], rows[len(rows)-1]
-	for _, f := range r.segments {
-		if !f.isDense {
-			continue
-		}
-		if err := f.focus(first.Key, first.Number).ExpectThrough(last.Key, last.Number); err != nil {
-			return err
-		}
-	}
-	return nil
+	return w.StartBatch()
 }

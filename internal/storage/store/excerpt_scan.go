@@ -1,66 +1,67 @@
 package store
 
 import (
-	"errors"
 	"slices"
-	"strings"
 
 	"kestrelgrid.example/sluice/internal/model/stream"
-	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // standIns puts excerpts in the place of their origins, for a scan whose series belong to each of some subjects.
 type standIns struct {
-	*contents
-	subjects []*subject
-	exact    *subject // one of them that has no other series, or nil
-	open     func(*tableFile, *table.Selection, int64) table.Cursor
+	*version.Contents
+	subjects []*version.Subject
+	exact    *version.Subject // one of them that has no other series, or nil
+	open     func(*version.TableFile, *table.Selection, int64) table.Cursor
 }
 
 // standIns gives none to a sweep, whose findings drop series on all replicas.
 func (s *scan) standIns() standIns {
-	covers := func(candidate *subject) bool { return s.list == nil && s.filter.Filter.Implies(candidate.filter) }
-	in := standIns{contents: &s.view.contents, subjects: where(s.view.subjects, covers), open: s.openTable}
-	if i := slices.IndexFunc(in.subjects, func(c *subject) bool { return c.filter.Implies(s.filter.Filter) }); i >= 0 {
+	covers := func(candidate *version.Subject) bool {
+		return s.list == nil && s.filter.Filter.Implies(candidate.Filter)
+	}
+	in := standIns{Contents: &s.view.Contents, subjects: version.Where(s.view.Subjects, covers), open: s.openTable}
+	if i := slices.IndexFunc(in.subjects, func(c *version.Subject) bool { return c.Filter.Implies(s.filter.Filter) }); i >= 0 {
 		in.exact = in.subjects[i]
 	}
 	return in
 }
 
 // best returns the smallest excerpt of a file that serves, or nil.
-func (in standIns) best(origin int64, serves func(*excerpt) bool) (best *excerpt) {
+func (in standIns) best(origin int64, serves func(*version.Excerpt) bool) (best *version.Excerpt) {
 	for _, s := range in.subjects {
-		if e := in.excerptOf(origin, s); e != nil && serves(e) && (best == nil || e.bytes() < best.bytes()) {
+		if e := in.ExcerptOf(origin, s); e != nil && serves(e) && (best == nil || e.Bytes() < best.Bytes()) {
 			best = e
 		}
 	}
 	return best
 }
 
-// tableCursors returns cursors over the tables that hold some numbers. The exact subject's excerpts get exactSelection.
-func (in standIns) tableCursors(numbers numberRange, selection, exactSelection *table.Selection) (cursors []table.Cursor) {
-	tables := tablesOf(in.Tables, numbers)
+// TableCursors returns cursors over the tables that hold some numbers. The exact subject's excerpts get exactSelection.
+func (in standIns) tableCursors(numbers version.NumberRange, selection, exactSelection *table.Selection) (cursors []table.Cursor) {
+	tables := read.TablesOf(in.Tables, numbers)
 	for _, f := range tables {
-		e, its := in.best(f.Number, func(e *excerpt) bool { return e.Form == fullCopy }), selection
+		e, its := in.best(f.Number, func(e *version.Excerpt) bool { return e.Form == version.FullCopy }), selection
 		if e != nil {
 			f = e.Table
 		}
 		if in.isDenseIn(e) && f != nil {
-			if its = exactSelection; f.takeAnnouncement() {
-				f.open().PrefetchAllKeys()
+			if its = exactSelection; f.TakeAnnouncement() {
+				f.Open().PrefetchAllKeys()
 			}
 		}
 		if f != nil {
-			cursors = append(cursors, in.open(f, its, tableReadAheadBytes/int64(len(tables))))
+			cursors = append(cursors, in.open(f, its, version.TableReadAheadBytes/int64(len(tables))))
 		}
 	}
 	return cursors
 }
 
 // segments returns at least those of all that overlap span, the oldest first.
-func (in standIns) segments(all []*segmentFile, span piece.Range, content stream.Content) (segments []*segmentFile) {
+func (in standIns) segments(all []*version.SegmentFile, span piece.Range, content stream.Content) (segments []*version.SegmentFile) {
 	if len(in.subjects) == 0 {
 		return all
 	}
@@ -68,9 +69,9 @@ func (in standIns) segments(all []*segmentFile, span piece.Range, content stream
 		if !f.Times.Overlaps(span) {
 			continue
 		}
-		e := in.best(f.Number, func(e *excerpt) bool {
+		e := in.best(f.Number, func(e *version.Excerpt) bool {
 			isCutAt := func(t int64) bool { return f.IsCutAt(t) && !slices.Contains(e.Cuts, t) }
-			return e.Form == fullCopy || e.Form == summaries && content == stream.Digests && !isCutAt(span.Start) && !isCutAt(span.End+1)
+			return e.Form == version.FullCopy || e.Form == version.Summaries && content == stream.Digests && !isCutAt(span.Start) && !isCutAt(span.End+1)
 		})
 		if e == nil {
 			segments = append(segments, f)
@@ -78,20 +79,9 @@ func (in standIns) segments(all []*segmentFile, span piece.Range, content stream
 		}
 		for _, part := range e.Parts {
 			standIn := *f // with what the manifest knows of deletions and replacements
-			standIn.record, standIn.Info, standIn.origin, standIn.excerpt = part.record, part.Info, f, e
+			standIn.Record, standIn.Info, standIn.Origin, standIn.Excerpt = part.Record, part.Info, f, e
 			segments = append(segments, &standIn)
 		}
 	}
 	return segments
-}
-
-// IsCutAt is that of the Info, but knows an excerpt's cuts.
-func (f *segmentFile) IsCutAt(t int64) bool {
-	return f.Info.IsCutAt(t) && (f.excerpt == nil || !slices.Contains(f.excerpt.Cuts, t))
-}
-
-// isExcerptDamage reports whether a scan that has failed with err can go on with the origins, once the store has noticed err.
-func isExcerptDamage(err error) bool {
-	damage, ok := errors.AsType[*disk.CorruptError](err)
-	return ok && strings.HasSuffix(damage.Path, excerptSuffix)
 }

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 const (
@@ -116,9 +117,9 @@ func (n *nights) requireCheap(req stream.Request) {
 }
 
 func (n *nights) excerptFiles() []string {
-	paths, _, err := n.list()
+	paths, _, err := n.versions.List()
 	check(n, err)
-	return where(paths, func(path string) bool { return strings.HasSuffix(path, excerptSuffix) })
+	return version.Where(paths, func(path string) bool { return strings.HasSuffix(path, version.ExcerptSuffix) })
 }
 
 func TestANightReadsOnlyWhatItSends(t *testing.T) {
@@ -177,7 +178,7 @@ func TestEachRangeOfANightTakesFewReads(t *testing.T) {
 			n.Errorf("%d reads, of which %d wait, fetch %d bytes; one scan %d", disk.reads, disk.waits, disk.bytes(), whole.bytes())
 		}
 		must(drain(n.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime, Through: series.Key{0}}}, filterFor(tenth))))
-		if all := n.view.Load().Excerpts; all[len(all)-1].Parts[0].announced.Load() != 0 {
+		if all := n.versions.Current().Excerpts; all[len(all)-1].Parts[0].Announced.Load() != 0 {
 			n.Error("a scan of no series has fetched pages")
 		}
 	})
@@ -247,7 +248,7 @@ func TestAnExcerptLeavesTheDiskWithItsFile(t *testing.T) {
 	withNights(t, 100, func(n *nights) {
 		n.learn(dailyJob(tenth, oslo, 2))
 		defer n.Store.jobs.unclaim(must(n.Store.jobs.claimAll(n.Context())), false) // so that no job tidies up
-		check(n, n.commit(nil, nil, func(c *contents) { c.Segments = nil }))
+		check(n, n.versions.Commit(nil, nil, func(c *version.Contents) { c.Segments = nil }))
 		if left := n.excerptFiles(); len(left) != 1 {
 			n.Errorf("one table has the excerpts %q", left)
 		}
@@ -260,7 +261,7 @@ func TestACopyOfAStoreMakesItsOwnExcerpts(t *testing.T) {
 		snapshot, fs := must(n.Snapshot()), vfs.NewMem()
 		defer snapshot.Close()
 		check(n, Restore(fs, testDir, testID, io.NewSectionReader(snapshot, 0, snapshot.Size)))
-		if m := must(decodeManifest("", must(folder{fs, testDir}.readManifest()))); len(m.Excerpts) > 0 {
+		if m := must(version.DecodeManifest("", must(version.Folder{FS: fs, Dir: testDir}.ReadManifest()))); len(m.Excerpts) > 0 {
 			n.Error("the copy's manifest names excerpts that it lacks")
 		}
 		copied := openStore(n, n.options(fs))
@@ -277,17 +278,17 @@ func TestExcerptsGiveWayToMergesAndWrites(t *testing.T) {
 		opts.Memory = 1 << 20 // so that its margins are small beside these files
 		n.Store = openStore(n, opts)
 		n.learn(dailyJob(tenth, oslo, 2))
-		full, lastDay := n.Stats().ExcerptBytes, sizeOf(n.view.Load().Segments[2:])
+		full, lastDay := n.Stats().ExcerptBytes, version.SizeOf(n.versions.Current().Segments[2:])
 
-		n.disk.leaveFree(n.budget.diskMargin() + n.stoppingBytes() + lastDay - full/2)
-		if leaveAlone(); len(n.view.Load().Segments) != 3 {
-			n.Errorf("three days are left in %d segments", len(n.view.Load().Segments))
+		n.disk.leaveFree(n.versions.Budget.DiskMargin() + n.versions.StoppingBytes() + lastDay - full/2)
+		if leaveAlone(); len(n.versions.Current().Segments) != 3 {
+			n.Errorf("three days are left in %d segments", len(n.versions.Current().Segments))
 		}
 		n.disk.leaveFree(100 * full)
 		if leaveAlone(); n.ExcerptsDue() > 0 {
 			n.Errorf("with room again, %d excerpts are missing", n.ExcerptsDue())
 		}
-		n.disk.leaveFree(n.budget.diskMargin() - 1)
+		n.disk.leaveFree(n.versions.Budget.DiskMargin() - 1)
 		n.Full()
 		if synctest.Wait(); n.Full() {
 			n.Errorf("the store is full, with %+v", n.Stats())

@@ -10,18 +10,21 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/output"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 var errExcerptTooLarge = errors.New("the excerpt is too large")
 
 // writeExcerpt carries out an order. It reads a finished file, so that seals, merges and mends need not know
 // of excerpts, and none waits for one. The origin may therefore have gone when the excerpt is ready.
-func (s *Store) writeExcerpt(c *contents, o *excerptOrder, t *throttle) error {
-	e := &excerpt{Origin: o.origin.Number, Subject: o.subject.name, Form: o.form, MaxBytes: o.maxBytes, Cuts: o.cuts}
-	w := &excerptWriter{store: s, contents: c, throttle: t, order: o, excerpt: e}
+func (s *Store) writeExcerpt(c *version.Contents, o *excerptOrder, t *throttle) error {
+	e := &version.Excerpt{Origin: o.origin.Number, Subject: o.subject.Name, Form: o.form, MaxBytes: o.maxBytes, Cuts: o.cuts}
+	w := &excerptWriter{store: s, contents: c, throttle: t, order: o, Excerpt: e}
 	write := w.writeSegment
 	if o.table != nil {
 		write = w.writeTable
@@ -30,15 +33,15 @@ func (s *Store) writeExcerpt(c *contents, o *excerptOrder, t *throttle) error {
 		return err
 	}
 	var isOrphan bool
-	err := s.commit(e.files(), nil, func(c *contents) {
-		isOrphan = !c.hasOriginOf(e)
-		c.Excerpts = append(where(c.Excerpts, func(old *excerpt) bool { return old.Origin != e.Origin || old.Subject != e.Subject }), e)
+	err := s.versions.Commit(e.Files(), nil, func(c *version.Contents) {
+		isOrphan = !c.HasOriginOf(e)
+		c.Excerpts = append(version.Where(c.Excerpts, func(old *version.Excerpt) bool { return old.Origin != e.Origin || old.Subject != e.Subject }), e)
 	})
 	if err == nil && isOrphan {
-		for _, f := range e.files() {
-			f.close()
+		for _, f := range e.Files() {
+			f.Close()
 		}
-		s.discardAll(e.files())
+		s.versions.DiscardAll(e.Files())
 	}
 	return err
 }
@@ -46,64 +49,64 @@ func (s *Store) writeExcerpt(c *contents, o *excerptOrder, t *throttle) error {
 // An excerptWriter makes the files of one excerpt. After a failure it leaves none.
 type excerptWriter struct {
 	store    *Store
-	contents *contents
+	contents *version.Contents
 	throttle *throttle
 	order    *excerptOrder
-	*excerpt
+	*version.Excerpt
 
-	out     *segmentWriter
+	out     *output.SegmentWriter
 	written int64
 	codec   piece.Codec
 	encoded []byte
 }
 
 func (w *excerptWriter) selection() *table.Selection {
-	return table.NewSelection(w.order.subject.filter, nil, false)
+	return table.NewSelection(w.order.subject.Filter, nil, false)
 }
 
 func (w *excerptWriter) writeTable() error {
 	origin := w.order.table
-	rows := func() rowSource {
-		return w.store.rowsOf(tableCursors([]*tableFile{origin}, nil, allNumbers, w.selection()))
+	rows := func() read.RowSource {
+		return read.RowsOf(w.store.versions, read.TableCursors([]*version.TableFile{origin}, nil, version.AllNumbers, w.selection()))
 	}
 	err := rows()(func(table.Row) error {
 		w.Series++
 		return nil
 	})
 	if err != nil || !w.order.allows(float64(w.Series)/float64(origin.Len())*float64(origin.Size)) {
-		w.Form = tooLarge
+		w.Form = version.TooLarge
 		return err
 	}
-	written, err := w.store.writeTable(w.throttle.pace(rows()))
+	written, err := output.WriteTable(w.store.versions, w.throttle.pace(rows()))
 	switch {
 	case len(written) == 0:
 		return err
 	case written[0].Size > w.MaxBytes:
-		w.store.discardAll(filesOf(written))
-		w.Form = tooLarge
+		w.store.versions.DiscardAll(version.FilesOf(written))
+		w.Form = version.TooLarge
 		return nil
 	}
 	w.Table = written[0]
-	return w.rename(filesOf(written))
+	return w.rename(version.FilesOf(written))
 }
 
 // writeSegment falls back on lesser forms, since the plan has only estimated the size.
 func (w *excerptWriter) writeSegment() error {
-	for ; w.Form == fullCopy || w.Form == summaries && len(w.Cuts) > 0; w.Form-- {
-		parts, err := w.store.writeSegments(w.partStarts(), w.fill)
+	for ; w.Form == version.FullCopy || w.Form == version.Summaries && len(w.Cuts) > 0; w.Form-- {
+		parts, err := output.WriteSegments(w.store.versions, w.partStarts(), w.fill)
 		switch {
-		case errors.Is(err, errExcerptTooLarge), sizeOf(parts) > w.MaxBytes:
-			w.store.discardAll(filesOf(parts))
+		case errors.Is(err, errExcerptTooLarge), version.SizeOf(parts) > w.MaxBytes:
+			w.store.versions.DiscardAll(version.FilesOf(parts))
 			continue
 		case err != nil:
 			return err
 		}
 		for _, f := range parts {
-			w.Parts = append(w.Parts, &excerptPart{f.record, f.Info})
+			w.Parts = append(w.Parts, &version.ExcerptPart{Record: f.Record, Info: f.Info})
 		}
-		return w.rename(filesOf(parts))
+		return w.rename(version.FilesOf(parts))
 	}
-	w.Form = tooLarge
+	w.Form = version.TooLarge
 	return nil
 }
 
@@ -113,7 +116,7 @@ const minPartTime = time.Hour
 // partStarts returns the cuts at which a new file begins, so that a night reads little of the days beside it.
 // A segment of many days has few samples of each, and would need too many files.
 func (w *excerptWriter) partStarts() (starts []int64) {
-	if w.Form == summaries || periodOf(w.order.segment.Times).level > 0 {
+	if w.Form == version.Summaries || version.PeriodOf(w.order.segment.Times).Level > 0 {
 		return nil
 	}
 	for i, t := range w.Cuts {
@@ -124,19 +127,19 @@ func (w *excerptWriter) partStarts() (starts []int64) {
 	return starts
 }
 
-func (w *excerptWriter) fill(out *segmentWriter) error {
-	w.out, w.written, out.pause = out, 0, w.throttle.pause
-	r := newReader([]*segmentFile{w.order.segment}, newTombstoneSet(nil).pick(func(*tombstone) bool { return false }), readAheadBytes)
-	walk := newWalk(r, &stream.Scan{Request: stream.Request{Content: stream.Samples}})
-	defer walk.close()
-	tables := standIns{contents: w.contents, subjects: []*subject{w.order.subject}, exact: w.order.subject, open: (*tableFile).cursor}
-	err := walk.seek(tables.tableCursors(r.numbers, w.selection(), nil), nil, nil)
-	for err == nil && walk.row.Key != nil {
-		if row := walk.row; row.Selected && r.numbers.has(row.Number) {
-			err = w.addSeries(row, r.segments[0].focus(row.Key, row.Number))
+func (w *excerptWriter) fill(out *output.SegmentWriter) error {
+	w.out, w.written, out.Pause = out, 0, w.throttle.pause
+	r := read.New([]*version.SegmentFile{w.order.segment}, version.NewTombstoneSet(nil).Pick(func(*version.Tombstone) bool { return false }), version.ReadAheadBytes)
+	walk := read.NewWalk(r, &stream.Scan{Request: stream.Request{Content: stream.Samples}})
+	defer walk.Close()
+	tables := standIns{Contents: w.contents, subjects: []*version.Subject{w.order.subject}, exact: w.order.subject, open: (*version.TableFile).Cursor}
+	err := walk.Seek(tables.tableCursors(r.Numbers, w.selection(), nil), nil, nil)
+	for err == nil && walk.Row.Key != nil {
+		if row := walk.Row; row.Selected && r.Numbers.Has(row.Number) {
+			err = w.addSeries(row, r.Segments[0].Focus(row.Key, row.Number))
 		}
 		if err == nil {
-			err = cmp.Or(walk.next(), w.store.stopped())
+			err = cmp.Or(walk.Next(), w.store.versions.Stopped())
 		}
 	}
 	return err
@@ -158,7 +161,7 @@ func (w *excerptWriter) addSeries(row table.Row, origin *segment.Cursor) error {
 // addFragment adds the one that origin has picked, and decodes it only if it must be cut.
 func (w *excerptWriter) addFragment(row table.Row, origin *segment.Cursor, fragment chunk.Summary) (err error) {
 	if w.endOfStretch(fragment.MinTime) >= fragment.MaxTime {
-		if w.encoded = w.encoded[:0]; w.Form == fullCopy {
+		if w.encoded = w.encoded[:0]; w.Form == version.FullCopy {
 			if w.encoded, err = origin.AppendEncoded(w.encoded, &w.codec); err != nil {
 				return err
 			}
@@ -168,7 +171,7 @@ func (w *excerptWriter) addFragment(row table.Row, origin *segment.Cursor, fragm
 	rest, err := origin.Samples(&w.codec)
 	for err == nil && rest.Len() > 0 {
 		stretch := rest.Between(rest.Times[0], w.endOfStretch(rest.Times[0]))
-		if w.encoded = w.encoded[:0]; w.Form == fullCopy {
+		if w.encoded = w.encoded[:0]; w.Form == version.FullCopy {
 			w.encoded = w.codec.Append(w.encoded, stretch)
 		}
 		rest, err = rest.Slice(stretch.Len(), rest.Len()), w.add(row, stretch.Summarize(), w.encoded)
@@ -188,15 +191,15 @@ func (w *excerptWriter) add(row table.Row, summary chunk.Summary, encoded []byte
 	if w.written += int64(len(encoded)) + segment.RowBytes; w.written > w.MaxBytes {
 		return errExcerptTooLarge
 	}
-	return w.out.add(row, summary, encoded)
+	return w.out.Add(row, summary, encoded)
 }
 
 // rename gives new tables or segments the names of excerpts.
-func (w *excerptWriter) rename(files []file) error {
+func (w *excerptWriter) rename(files []version.File) error {
 	s := w.store
 	for _, f := range files {
-		if err := s.fs.Rename(s.filePath(f.Number, f.suffix), s.filePath(f.Number, excerptSuffix)); err != nil {
-			s.discardAll(append(files, w.files()...))
+		if err := s.versions.FS.Rename(s.versions.FilePath(f.Number, f.Suffix), s.versions.FilePath(f.Number, version.ExcerptSuffix)); err != nil {
+			s.versions.DiscardAll(append(files, w.Files()...))
 			return disk.WriteError(err)
 		}
 	}

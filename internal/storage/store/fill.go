@@ -12,8 +12,11 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/output"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A Past is live writes that a store is to hold without having applied them. Benchmarks make one up.
@@ -56,29 +59,29 @@ const FilledIndex = 1
 // It writes each sample once. Every day but the last has had its last merge. It returns the segments' times.
 // The store must then be closed.
 func (s *Store) Fill(ctx context.Context, p Past) ([]piece.Range, error) {
-	if s.view.Load().State.NextNumber != 1 {
+	if s.versions.Current().State.NextNumber != 1 {
 		return nil, errors.New("only an empty store can be filled")
 	}
 	if err := s.fillTables(ctx, p); err != nil {
 		return nil, err
 	}
 	spans := mergedSpans(p.Seals)
-	written := make([][]*segmentFile, len(spans))
+	written := make([][]*version.SegmentFile, len(spans))
 	var writers errgroup.Group
 	writers.SetLimit(runtime.GOMAXPROCS(0))
 	for i, span := range spans {
 		writers.Go(func() (err error) {
-			written[i], err = s.writeSegments(nil, func(w *segmentWriter) error { return p.copy(ctx, w, span) })
+			written[i], err = output.WriteSegments(s.versions, nil, func(w *output.SegmentWriter) error { return p.copy(ctx, w, span) })
 			return err
 		})
 	}
 	err := writers.Wait()
 	segments := slices.Concat(written...)
 	if err != nil {
-		s.discardAll(filesOf(segments))
+		s.versions.DiscardAll(version.FilesOf(segments))
 		return nil, err
 	}
-	return spans, s.commit(filesOf(segments), nil, func(c *contents) { c.Segments, c.State.Index = segments, FilledIndex })
+	return spans, s.versions.Commit(version.FilesOf(segments), nil, func(c *version.Contents) { c.Segments, c.State.Index = segments, FilledIndex })
 }
 
 // fillTables writes each seal's new series, and waits for the merges that follow.
@@ -88,12 +91,12 @@ func (s *Store) fillTables(ctx context.Context, p Past) error {
 		if seal.LastNumber == sealed {
 			continue
 		}
-		tables, err := s.writeTable(p.rows(numberRange{uint64(sealed) + 1, uint64(seal.LastNumber)}))
+		tables, err := output.WriteTable(s.versions, p.rows(version.NumberRange{First: uint64(sealed) + 1, Last: uint64(seal.LastNumber)}))
 		if err != nil {
 			return err
 		}
 		sealed = seal.LastNumber
-		err = s.commit(filesOf(tables), nil, func(c *contents) {
+		err = s.versions.Commit(version.FilesOf(tables), nil, func(c *version.Contents) {
 			c.Tables, c.State.NextNumber = append(c.Tables, tables...), uint64(sealed)+1
 		})
 		s.jobs.update(nil)
@@ -104,11 +107,11 @@ func (s *Store) fillTables(ctx context.Context, p Past) error {
 	return nil
 }
 
-func (p Past) rows(numbers numberRange) rowSource {
+func (p Past) rows(numbers version.NumberRange) read.RowSource {
 	return func(visit func(table.Row) error) error {
 		reader := p.Open()
 		for i, number := range p.Numbers {
-			if !numbers.has(uint64(number)) {
+			if !numbers.Has(uint64(number)) {
 				continue
 			}
 			if err := visit(table.Row{Key: reader.Key(i), Number: uint64(number)}); err != nil {
@@ -119,7 +122,7 @@ func (p Past) rows(numbers numberRange) rowSource {
 	}
 }
 
-func (p Past) copy(ctx context.Context, w *segmentWriter, span piece.Range) error {
+func (p Past) copy(ctx context.Context, w *output.SegmentWriter, span piece.Range) error {
 	var (
 		reader  = p.Open()
 		encoder chunk.Encoder
@@ -131,7 +134,7 @@ func (p Past) copy(ctx context.Context, w *segmentWriter, span piece.Range) erro
 			continue
 		}
 		encoded = encoder.Append(encoded[:0], samples)
-		err := w.add(table.Row{Key: reader.Key(i), Number: uint64(number)}, samples.Summarize(), encoded)
+		err := w.Add(table.Row{Key: reader.Key(i), Number: uint64(number)}, samples.Summarize(), encoded)
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
@@ -141,20 +144,20 @@ func (p Past) copy(ctx context.Context, w *segmentWriter, span piece.Range) erro
 
 // mergedSpans plays the merges through on segments that have only their times and counts.
 func mergedSpans(seals []PastSeal) (spans []piece.Range) {
-	outline := func(times piece.Range, samples int64) []*segmentFile {
-		var f segmentFile
-		f.Times, f.Samples, f.handle = times, samples, new(handle)
-		return []*segmentFile{&f}
+	outline := func(times piece.Range, samples int64) []*version.SegmentFile {
+		var f version.SegmentFile
+		f.Times, f.Samples, f.Handle = times, samples, new(version.Handle)
+		return []*version.SegmentFile{&f}
 	}
-	var day []*segmentFile
+	var day []*version.SegmentFile
 	for _, seal := range seals {
-		if len(day) > 0 && periodOf(seal.Times) != periodOf(day[0].Times) {
-			spans, day = append(spans, timesOf(day)), nil
+		if len(day) > 0 && version.PeriodOf(seal.Times) != version.PeriodOf(day[0].Times) {
+			spans, day = append(spans, version.TimesOf(day)), nil
 		}
 		day = append(day, outline(seal.Times, seal.Samples)...)
 		for inputs := similar(day); inputs != nil; inputs = similar(day) {
 			inputs = slices.Clone(inputs)
-			day = replaceFiles(day, inputs, outline(timesOf(inputs), samplesOf(inputs)))
+			day = version.ReplaceFiles(day, inputs, outline(version.TimesOf(inputs), version.SamplesOf(inputs)))
 		}
 	}
 	for _, f := range day {

@@ -61,9 +61,9 @@ func (f growingFleet) sendLive(t *testing.T, s *Store, minutes int64) (seals []P
 }
 
 func outlineOfFiles(s *Store) (lines []string) {
-	v := s.view.Load()
+	v := s.versions.Current()
 	for _, f := range v.Tables {
-		lines = append(lines, fmt.Sprintln("table", f.numbers(), f.Size))
+		lines = append(lines, fmt.Sprintln("table", f.NumberRange(), f.Size))
 	}
 	for _, f := range v.Segments {
 		lines = append(lines, fmt.Sprintln("segment", f.Times, f.Samples, f.Fragments, f.Sum, f.Size))

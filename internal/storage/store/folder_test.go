@@ -20,42 +20,43 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 func TestOpenSaysWhyItRefuses(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "a", "node")
-	refuses := func(id Identity, want error, text string) {
+	refuses := func(id version.Identity, want error, text string) {
 		t.Helper()
 		if _, err := Open(dir, id, Options{}); !errors.Is(err, want) || !strings.Contains(err.Error(), text) {
 			t.Fatalf("got %v, want %q with %q", err, want, text)
 		}
 	}
-	refuses(testID, ErrUnformatted, dir)
+	refuses(testID, version.ErrUnformatted, dir)
 	check(t, Format(vfs.Default, dir, testID))
 	if err := Format(vfs.Default, dir, testID); !errors.Is(err, os.ErrExist) {
 		t.Fatalf("formatting a store gave %v", err)
 	}
-	for _, id := range []Identity{{"other", 1, 0, 0, ""}, {"test", 3, 0, 0, ""}, {"test", 1, 1, 0, ""}, {"test", 1, 0, 2, ""}} {
-		refuses(id, ErrWrongDisk, id.String())
+	for _, id := range []version.Identity{{Cluster: "other", Shards: 1, Shard: 0, Replica: 0, ShardBy: ""}, {Cluster: "test", Shards: 3, Shard: 0, Replica: 0, ShardBy: ""}, {Cluster: "test", Shards: 1, Shard: 1, Replica: 0, ShardBy: ""}, {Cluster: "test", Shards: 1, Shard: 0, Replica: 2, ShardBy: ""}} {
+		refuses(id, version.ErrWrongDisk, id.String())
 	}
 
 	s := must(Open(dir, testID, Options{}))
 	save(t, s, numbered(1), evenly(0, 1, 1, 1))
 	flush(t, s)
-	refuses(testID, ErrLocked, dir)
-	if err := Wipe(vfs.Default, dir); !errors.Is(err, ErrLocked) {
+	refuses(testID, version.ErrLocked, dir)
+	if err := Wipe(vfs.Default, dir); !errors.Is(err, version.ErrLocked) {
 		t.Fatalf("wiping an open store gave %v", err)
 	}
 	check(t, s.Close())
 
-	for version, want := range map[uint32]error{1: ErrOlderFormat, FormatVersion + 1: ErrNewerFormat} {
-		header := binary.LittleEndian.AppendUint32([]byte(manifestMagic), version)
-		check(t, disk.Replace(vfs.Default, dir, manifestName, disk.Seal(header)))
+	for format, want := range map[uint32]error{1: version.ErrOlderFormat, version.FormatVersion + 1: version.ErrNewerFormat} {
+		header := binary.LittleEndian.AppendUint32([]byte(version.ManifestMagic), format)
+		check(t, disk.Replace(vfs.Default, dir, version.ManifestName, disk.Seal(header)))
 		refuses(testID, want, "format")
 	}
-	check(t, os.WriteFile(filepath.Join(dir, manifestName), []byte("noise"), 0o600))
-	refuses(testID, ErrCorrupt, manifestName)
-	check(t, os.Remove(filepath.Join(dir, manifestName)))
+	check(t, os.WriteFile(filepath.Join(dir, version.ManifestName), []byte("noise"), 0o600))
+	refuses(testID, ErrCorrupt, version.ManifestName)
+	check(t, os.Remove(filepath.Join(dir, version.ManifestName)))
 	if err := Format(vfs.Default, dir, testID); !errors.Is(err, os.ErrExist) {
 		t.Fatalf("formatting over the files of a store gave %v", err)
 	}
@@ -63,7 +64,7 @@ func TestOpenSaysWhyItRefuses(t *testing.T) {
 	foreign := filepath.Join(dir, "00000001.log")
 	check(t, os.WriteFile(foreign, nil, 0o600))
 	check(t, Wipe(vfs.Default, dir))
-	refuses(testID, ErrUnformatted, dir)
+	refuses(testID, version.ErrUnformatted, dir)
 	must(os.Stat(foreign))
 }
 
@@ -71,8 +72,8 @@ func TestOpenSaysWhyItRefuses(t *testing.T) {
 func TestTheFirstReleaseCanReadTheManifestsVersion(t *testing.T) {
 	dir := t.TempDir()
 	check(t, Format(vfs.Default, dir, testID))
-	text, intact := disk.Unseal(must(os.ReadFile(filepath.Join(dir, manifestName))))
-	header := binary.LittleEndian.AppendUint32([]byte(manifestMagic), oldestFormat)
+	text, intact := disk.Unseal(must(os.ReadFile(filepath.Join(dir, version.ManifestName))))
+	header := binary.LittleEndian.AppendUint32([]byte(version.ManifestMagic), version.OldestFormat)
 	if !intact || !bytes.HasPrefix(text, header) {
 		t.Fatalf("the whole file's checksum holds: %v; it begins with %.20q", intact, text)
 	}
@@ -158,16 +159,16 @@ func TestAnInterruptedRestoreLeavesAWholeStoreOrNone(t *testing.T) {
 
 	for _, image := range cuts.images {
 		s, err := Open(testDir, testID, Options{FS: image.fs})
-		if errors.Is(err, ErrUnformatted) {
+		if errors.Is(err, version.ErrUnformatted) {
 			continue
 		}
 		check(t, err)
 		holds(t, s, map[uint64]model{1: ours, 2: theirs}[s.Applied()])
 		check(t, s.Close())
 	}
-	other := Identity{Cluster: "other", Shards: 1}
+	other := version.Identity{Cluster: "other", Shards: 1}
 	err := Restore(vfs.NewMem(), testDir, other, io.NewSectionReader(snapshot, 0, snapshot.Size))
-	if !errors.Is(err, ErrWrongDisk) {
+	if !errors.Is(err, version.ErrWrongDisk) {
 		t.Errorf("another cluster's snapshot gave %v", err)
 	}
 }

@@ -22,15 +22,15 @@ func TestAStoreWithColocatedHalvesOpensWhole(t *testing.T) {
 			m.add(numbered(i), evenly(epoch+day-5*minute, minute, 10, float64(i)))
 		}
 		holds(t, s, m)
-		for f := range s.view.Load().files {
-			flipBit(t, s.fs, f.disk.Path, 0.5)
+		for f := range s.versions.Current().Files {
+			flipBit(t, s.versions.FS, f.Disk.Path, 0.5)
 		}
 		scrubAll(t, s)
 		check(t, mend(s, open()))
 		holds(t, s, m)
 		leaveAlone()
 		holds(t, s, m)
-		if n := len(s.view.Load().Segments); n != 2 {
+		if n := len(s.versions.Current().Segments); n != 2 {
 			t.Errorf("two days lie in %d segments", n)
 		}
 	})

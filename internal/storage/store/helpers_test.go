@@ -21,6 +21,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 )
 
 var (
-	testID     = Identity{Cluster: "test", Shards: 1}
+	testID     = version.Identity{Cluster: "test", Shards: 1}
 	testHasher = series.NewHasher(testID.Cluster)
 )
 

@@ -3,13 +3,15 @@ package store
 import (
 	"fmt"
 	"slices"
+
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A fileJob replaces or changes some files.
 type fileJob struct {
 	kind     jobKind
-	segments []*segmentFile
-	tables   []*tableFile
+	segments []*version.SegmentFile
+	tables   []*version.TableFile
 	cuts     []int64 // where each output but the first starts
 	// frontBytes, if not 0, makes a split take only about so much of its segment.
 	frontBytes int64
@@ -18,7 +20,7 @@ type fileJob struct {
 	freesADay bool
 	// These jobs keep no other from any file.
 	order   *excerptOrder
-	dropped []*excerpt
+	dropped []*version.Excerpt
 }
 
 type jobKind string
@@ -50,7 +52,9 @@ func (k jobKind) yields() bool {
 // followsWrites reports whether such a job has to keep up with the writes, but need not be any quicker.
 func (k jobKind) followsWrites() bool { return k == seal || k == merge || k == mergeTables }
 
-func (j fileJob) files() []file { return append(filesOf(j.segments), filesOf(j.tables)...) }
+func (j fileJob) files() []version.File {
+	return append(version.FilesOf(j.segments), version.FilesOf(j.tables)...)
+}
 
 func (j fileJob) String() string {
 	var numbers []int64
@@ -67,19 +71,19 @@ func (j fileJob) String() string {
 func (s *Store) run(l *layout, j fileJob) error {
 	switch j.kind {
 	case expire:
-		return s.commit(nil, nil, func(c *contents) { c.Segments = replaceFiles(c.Segments, j.segments, nil) })
+		return s.versions.Commit(nil, nil, func(c *version.Contents) { c.Segments = version.ReplaceFiles(c.Segments, j.segments, nil) })
 	case free:
 		s.freeFront(j.segments[0])
 		return nil
 	case inspect:
-		return s.inspectSegments(l.contents, l.removals, j.segments)
+		return s.inspectSegments(l.Contents, l.removals, j.segments)
 	case mergeTables:
-		return s.mergeTables(l.contents, j.tables)
+		return s.mergeTables(l.Contents, j.tables)
 	case urgentExcerpt, laterExcerpt:
-		return s.writeExcerpt(l.contents, j.order, s.newThrottle(j.kind))
+		return s.writeExcerpt(l.Contents, j.order, s.newThrottle(j.kind))
 	case dropExcerpts:
-		return s.commit(nil, nil, func(c *contents) {
-			c.Excerpts = where(c.Excerpts, func(e *excerpt) bool { return !slices.Contains(j.dropped, e) })
+		return s.versions.Commit(nil, nil, func(c *version.Contents) {
+			c.Excerpts = version.Where(c.Excerpts, func(e *version.Excerpt) bool { return !slices.Contains(j.dropped, e) })
 		})
 	default:
 		return s.mergeSegments(l, j)

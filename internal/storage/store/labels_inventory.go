@@ -1,5 +1,9 @@
 package store
 
+import (
+	"kestrelgrid.example/sluice/internal/storage/store/version"
+)
+
 // An inventory is what passes have found out about a stretch of a list of labels. It never changes, and it is
 // no answer, since it has no range of time. It holds two kinds of fact, and no write can make either untrue:
 //
@@ -10,18 +14,18 @@ package store
 // and at all newer series. A late sample is thus listed at once, and live writes cost a list nothing.
 type inventory struct {
 	fieldList // in order
-	numbers   numberRange
+	numbers   version.NumberRange
 	basis     inventoryBasis
 }
 
-var noInventory = &inventory{numbers: noNumbers}
+var noInventory = &inventory{numbers: version.NoNumbers}
 
 // include adds to s.numbers. Those are one range, so it forgets them if the others lie apart.
-func (s *inventory) include(numbers numberRange) {
+func (s *inventory) include(numbers version.NumberRange) {
 	switch {
-	case numbers.first > numbers.last:
-	case s.numbers.overlaps(numberRange{numbers.first - 1, numbers.last + 1}):
-		s.numbers = s.numbers.hull(numbers)
+	case numbers.First > numbers.Last:
+	case s.numbers.Overlaps(version.NumberRange{First: numbers.First - 1, Last: numbers.Last + 1}):
+		s.numbers = s.numbers.Hull(numbers)
 	default:
 		s.numbers = numbers
 	}

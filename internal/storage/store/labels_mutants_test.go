@@ -8,8 +8,8 @@ func TestListsCatchMutants(t *testing.T) {
 	requireCaught(t, map[string][]string{
 		"evidence outlives a deletion": {exact, "labels_pass.go", "known.basis == p.basis", "true"},
 		"evidence heeds only the deletions in its range": {"TestEvidenceKnowsOfADeletionOutsideItsRange", "labels_pass.go",
-			"wholeDays(s.span)", "s.span"},
-		"new series are not read":   {exact, "labels_pass.go", "wanted.first > wanted.last", "true"},
+			"version.WholeDays(s.span)", "s.span"},
+		"new series are not read":   {exact, "labels_pass.go", "wanted.First > wanted.Last", "true"},
 		"a late sample is not seen": {exact, "labels_pass.go", "i == len(p.doubts)", "true"},
 		"a cancelled pass has seen all": {"TestACancelledListLeavesNoWrongInventory", "labels_pass.go",
 			" && p.scan.filter.IsExact()", ""},

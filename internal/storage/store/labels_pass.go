@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // keysPerProgress is how many series a labelPass reads between two records.
@@ -29,7 +30,7 @@ type labelPass struct {
 	known  *inventory   // from an earlier pass, or else noInventory
 	doubts []series.Key // its fields that show no sample in span
 	// covered are the series of the tables that the scan reads, in each view that it takes.
-	covered numberRange
+	covered version.NumberRange
 
 	least     leastFields // a copy of known, once the scan has met a field
 	isCopied  bool
@@ -39,7 +40,7 @@ type labelPass struct {
 
 // startPass begins with the least field that is from or greater.
 func (l *labelScan) startPass(from series.Key, limit int) (*labelPass, error) {
-	p := &labelPass{labelScan: l, span: noTimes, known: noInventory, covered: allNumbers, basis: l.store.inventoryBasis()}
+	p := &labelPass{labelScan: l, span: version.NoTimes, known: noInventory, covered: version.AllNumbers, basis: l.store.inventoryBasis()}
 	p.listing, p.least.limit = table.Listing{From: from, Lacks: p.lacks, Skip: p.skip}, limit
 	if l.req.Content == stream.LabelValues {
 		p.listing.Label = series.AppendField(nil, l.req.Label)
@@ -63,8 +64,8 @@ func (p *labelPass) isRemembered() bool {
 }
 
 // narrow is the scan's. Without doubts, only the series that the inventory does not know can add to the list.
-func (p *labelPass) narrow(s *scan) numberRange {
-	if p.span == noTimes {
+func (p *labelPass) narrow(s *scan) version.NumberRange {
+	if p.span == version.NoTimes {
 		p.span, s.req.Start = s.span, s.span.Start // which stays if the cutoff is taken back
 		for _, f := range p.known.fields {
 			if !f.Shows(p.span) {
@@ -73,32 +74,16 @@ func (p *labelPass) narrow(s *scan) numberRange {
 		}
 	}
 	// Evidence tells of whole fragments, so it must also heed the deletions beside the range.
-	s.reader.tombstones = s.view.tombstones.pick(func(t *tombstone) bool { return t.times.Overlaps(wholeDays(s.span)) })
-	wanted, known := s.reader.numbers, p.known.numbers
-	if len(p.doubts) == 0 && known.has(wanted.first) {
-		if wanted.first = known.last + 1; wanted.first > wanted.last {
-			wanted = noNumbers
+	s.reader.Tombstones = s.view.Deletions.Pick(func(t *version.Tombstone) bool { return t.Times.Overlaps(version.WholeDays(s.span)) })
+	wanted, known := s.reader.Numbers, p.known.numbers
+	if len(p.doubts) == 0 && known.Has(wanted.First) {
+		if wanted.First = known.Last + 1; wanted.First > wanted.Last {
+			wanted = version.NoNumbers
 		}
 	}
-	read := s.view.wholeTables(wanted)
-	p.covered = numberRange{max(p.covered.first, read.first), min(p.covered.last, read.last)}
+	read := s.view.WholeTables(wanted)
+	p.covered = version.NumberRange{First: max(p.covered.First, read.First), Last: min(p.covered.Last, read.Last)}
 	return wanted
-}
-
-// wholeTables returns all numbers of the parts of the table that have any of the given ones.
-func (v *view) wholeTables(numbers numberRange) numberRange {
-	whole := numbers
-	for _, f := range v.Tables {
-		if f.numbers().overlaps(numbers) {
-			whole = whole.hull(f.numbers())
-		}
-	}
-	for m := range v.memtables {
-		if first, next := m.series.Numbers(); first < next && numbers.overlaps(numberRange{first, next - 1}) {
-			whole = whole.hull(numberRange{first, next - 1})
-		}
-	}
-	return whole
 }
 
 func (p *labelPass) lacks(key series.Key) bool {
@@ -107,7 +92,7 @@ func (p *labelPass) lacks(key series.Key) bool {
 }
 
 func (p *labelPass) skip(key series.Key, first, last uint64) (next series.Key, knows bool) {
-	if !p.known.numbers.covers(numberRange{first, last}) {
+	if !p.known.numbers.Covers(version.NumberRange{First: first, Last: last}) {
 		return nil, false
 	}
 	i, found := slices.BinarySearchFunc(p.doubts, key, func(a, b series.Key) int { return bytes.Compare(a, b) })

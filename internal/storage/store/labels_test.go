@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // listInFrames closes the scan after every so many records, and opens it again at its cursor, as a pump does for a slow reader.
@@ -38,7 +39,7 @@ func TestAListThatIsParkedAfterEachFrameDoesLittleAgain(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const count = 30_000
-		metered := &meteredDisk{FS: vfs.NewMem(), suffix: segmentSuffix}
+		metered := &meteredDisk{FS: vfs.NewMem(), suffix: version.SegmentSuffix}
 		s, m := newStore(t, Options{FS: metered}), model{}
 		saveMinute(t, s, m, 0, count, epoch)
 		flush(t, s)
@@ -56,7 +57,7 @@ func TestAListWithinADayReadsChunksOnlyWhereAGapMayCoverItsRange(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const hour = 60 * minute
-		metered := &meteredDisk{FS: vfs.NewMem(), suffix: segmentSuffix}
+		metered := &meteredDisk{FS: vfs.NewMem(), suffix: version.SegmentSuffix}
 		s, m := newStore(t, Options{FS: metered}), model{}
 		for i := range 300 {
 			samples := evenly(epoch, minute, 1440, 1)
@@ -182,8 +183,8 @@ func TestEvidenceKnowsOfADeletionOutsideItsRange(t *testing.T) {
 	save(t, l.store, numbered(1), samples)
 	l.model.add(numbered(1), samples)
 	flush(t, l.store)
-	l.store.committing.Lock() // so nothing is purged
-	defer l.store.committing.Unlock()
+	l.store.versions.Committing.Lock() // so nothing is purged
+	defer l.store.versions.Committing.Unlock()
 	must(apply(l.store, deletion(l.store, "*", epoch+day/2, epoch+day)))
 	l.model.remove(everything, epoch+day/2, epoch+day)
 	for _, l.req.Start = range []int64{epoch, epoch + day/2} {

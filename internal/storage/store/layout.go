@@ -5,6 +5,8 @@ import (
 	"iter"
 	"maps"
 	"slices"
+
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A layout decides which files are written anew. It has no clock, disk or lock.
@@ -15,7 +17,7 @@ import (
 // They gather in the shortest period that holds them, and move down to shorter ones when they have grown.
 // journal/a-segment-for-each-day.md compares this with other layouts.
 type layout struct {
-	*contents
+	*version.Contents
 	conditions
 
 	groups          []*group // the oldest first
@@ -25,7 +27,7 @@ type layout struct {
 
 // conditions are what a layout depends on beside the files.
 type conditions struct {
-	removals removals
+	removals version.Removals
 	room     int64 // what a job may write
 	// finished are the days that are due for their last merge, by their starts.
 	finished map[int64]bool
@@ -37,16 +39,16 @@ type conditions struct {
 
 // A group is the segments that are merged with one another. Stubs and those of provisional mends are left out.
 type group struct {
-	period
-	segments []*segmentFile // those that no job has, the smallest first
-	byAge    []*segmentFile // all, the oldest first
+	version.Period
+	segments []*version.SegmentFile // those that no job has, the smallest first
+	byAge    []*version.SegmentFile // all, the oldest first
 	// below counts the samples in the shorter periods within this one.
 	below int64
 }
 
-func (g *group) add(f *segmentFile) {
+func (g *group) add(f *version.SegmentFile) {
 	g.byAge = append(g.byAge, f)
-	if f.available() {
+	if f.Available() {
 		g.segments = append(g.segments, f)
 	}
 }
@@ -55,42 +57,38 @@ const (
 	// maxSegments bounds the manifest, the open files and the memory of a scan of all time.
 	// Beyond it, the smallest days share segments. Stubs do not count.
 	maxSegments = 1024
-	// A segment of several days stays below one in longShare of the store, which is then all the free space
-	// that it takes to rewrite. Once the writes are not scattered, it stays below one in dayShare of a day.
-	longShare = 24
-	dayShare  = 8
+	// Once the writes are not scattered, a segment of several days stays below one in dayShare of a day.
+	dayShare = 8
 	// Samples count as late while they are below one in lateShare of those that have moved down.
 	lateShare = 64
-	// smallBytes is a size that costs next to nothing to write again.
-	smallBytes = 256 << 10
 )
 
-func newLayout(c *contents, now conditions) *layout {
-	l := &layout{contents: c, conditions: now}
-	groups := make(map[period]*group)
+func newLayout(c *version.Contents, now conditions) *layout {
+	l := &layout{Contents: c, conditions: now}
+	groups := make(map[version.Period]*group)
 	for _, f := range c.Segments {
-		if f.isStub() {
+		if f.IsStub() {
 			continue
 		}
 		l.local++
-		at := periodOf(f.Times)
+		at := version.PeriodOf(f.Times)
 		if groups[at] == nil {
-			groups[at] = &group{period: at}
+			groups[at] = &group{Period: at}
 		}
 		if f.Provisional <= c.State.Index {
 			groups[at].add(f)
 		}
 		l.total += f.Size
-		if at.level == 0 {
+		if at.Level == 0 {
 			l.dayBytes = max(l.dayBytes, f.Size)
 		}
 	}
 	l.groups = slices.SortedFunc(maps.Values(groups), comparePeriods)
 	for _, g := range l.groups {
 		slices.SortStableFunc(g.segments, bySamples)
-		for level := g.level + 1; level <= topLevel; level++ {
-			if above := groups[g.within(level)]; above != nil {
-				above.below += samplesOf(g.segments)
+		for level := g.Level + 1; level <= version.TopLevel; level++ {
+			if above := groups[g.Within(level)]; above != nil {
+				above.below += version.SamplesOf(g.segments)
 			}
 		}
 	}
@@ -98,23 +96,23 @@ func newLayout(c *contents, now conditions) *layout {
 }
 
 func comparePeriods(a, b *group) int {
-	return cmp.Or(cmp.Compare(a.start(), b.start()), b.level-a.level)
+	return cmp.Or(cmp.Compare(a.Start(), b.Start()), b.Level-a.Level)
 }
 
-func (l *layout) longBytes() int64 { return max(l.total/longShare, smallBytes) }
+func (l *layout) longBytes() int64 { return version.LongBytesOf(l.total) }
 
 // upkeep yields the jobs that keep the files few while writes go on, the most urgent first.
 func (l *layout) upkeep(yield func(fileJob) bool) {
-	expired := where(l.Segments, func(f *segmentFile) bool { return !f.busy && f.Times.End < l.removals.purged })
+	expired := version.Where(l.Segments, func(f *version.SegmentFile) bool { return !f.Busy && f.Times.End < l.removals.Purged })
 	if len(expired) > 0 && !yield(fileJob{kind: expire, segments: expired}) {
 		return
 	}
 	for _, f := range l.Segments {
-		if f.available() && f.mayFreeFront() && !yield(fileJob{kind: free, segments: []*segmentFile{f}}) {
+		if f.Available() && f.MayFreeFront() && !yield(fileJob{kind: free, segments: []*version.SegmentFile{f}}) {
 			return
 		}
 	}
-	if tables := similarTables(l.Tables); tables != nil && l.fits(filesOf(tables)) &&
+	if tables := similarTables(l.Tables); tables != nil && l.fits(version.FilesOf(tables)) &&
 		!yield(fileJob{kind: mergeTables, tables: tables}) {
 		return
 	}
@@ -127,8 +125,8 @@ func (l *layout) merges(yield func(fileJob) bool) {
 		// A merge that left out a segment in the middle of a day would make fragments
 		// that reach around those of that one. A scan must decode all such, even for a digest.
 		segments := g.byAge
-		if g.level > 0 {
-			segments = where(g.segments, func(f *segmentFile) bool { return f.Size <= l.longBytes()/fanIn })
+		if g.Level > 0 {
+			segments = version.Where(g.segments, func(f *version.SegmentFile) bool { return f.Size <= l.longBytes()/fanIn })
 		}
 		if !l.offer(yield, merge, similar(segments)) {
 			return
@@ -141,7 +139,7 @@ func (l *layout) isMerging() bool {
 	for range l.merges {
 		return true
 	}
-	return slices.ContainsFunc(l.Segments, func(f *segmentFile) bool { return f.busy })
+	return slices.ContainsFunc(l.Segments, func(f *version.SegmentFile) bool { return f.Busy })
 }
 
 // A queue has rewrites: jobs that may take long, and that no write depends on.
@@ -169,21 +167,21 @@ func (l *layout) rewrites(q queue) iter.Seq[fileJob] {
 }
 
 // offer yields a job, if there are inputs and there is room for it. It reports whether to go on.
-func (l *layout) offer(yield func(fileJob) bool, kind jobKind, inputs []*segmentFile) bool {
-	if len(inputs) == 0 || !l.fits(filesOf(inputs)) {
+func (l *layout) offer(yield func(fileJob) bool, kind jobKind, inputs []*version.SegmentFile) bool {
+	if len(inputs) == 0 || !l.fits(version.FilesOf(inputs)) {
 		return true
 	}
 	j := fileJob{kind: kind, segments: inputs}
 	if kind == split {
-		j.cuts = cutsOf(timesOf(inputs))
+		j.cuts = cutsOf(version.TimesOf(inputs))
 	}
 	return yield(j)
 }
 
-func (l *layout) fits(inputs []file) bool {
+func (l *layout) fits(inputs []version.File) bool {
 	var bytes int64
 	for _, f := range inputs {
-		bytes += f.extent.Size
+		bytes += f.Extent.Size
 	}
 	return bytes <= l.room
 }
@@ -193,8 +191,8 @@ const maxChecked = 64
 
 // purges takes what was deleted, replaced or has expired off the disk.
 func (l *layout) purges(yield func(fileJob) bool) {
-	replacing := where(l.Segments, func(f *segmentFile) bool { return f.LastReplacement > 0 })
-	var unchecked, affected []*segmentFile
+	replacing := version.Where(l.Segments, func(f *version.SegmentFile) bool { return f.LastReplacement > 0 })
+	var unchecked, affected []*version.SegmentFile
 	for _, f := range l.Segments {
 		if len(replacing) > 0 && replacing[0] == f {
 			replacing = replacing[1:]
@@ -202,25 +200,25 @@ func (l *layout) purges(yield func(fileJob) bool) {
 		_, beingSplit := l.frontJob(f) // which purges it too
 		beingSplit = beingSplit && f.Provisional <= l.State.Index
 		switch {
-		case !f.available() || f.Times.End < l.removals.purged || beingSplit:
-		case f.affected || f.Times.Start < l.removals.purged:
+		case !f.Available() || f.Times.End < l.removals.Purged || beingSplit:
+		case f.Affected || f.Times.Start < l.removals.Purged:
 			affected = append(affected, f)
-		case f.Moved.Pages > 0 && l.removals.hide(f): // it has keys of its front, whose samples no inspection would find
+		case f.Moved.Pages > 0 && l.removals.Hide(f): // it has keys of its front, whose samples no inspection would find
 			affected = append(affected, f)
-		case l.removals.hide(f) || slices.ContainsFunc(replacing, f.mayBeShadowedBy):
+		case l.removals.Hide(f) || slices.ContainsFunc(replacing, f.MayBeShadowedBy):
 			unchecked = append(unchecked, f)
 		}
 	}
 	// While deletions keep coming, each segment gets its turn.
-	byWaiting := func(a, b *segmentFile) int { return cmp.Compare(a.Deleted, b.Deleted) }
+	byWaiting := func(a, b *version.SegmentFile) int { return cmp.Compare(a.Deleted, b.Deleted) }
 	slices.SortStableFunc(affected, byWaiting)
 	slices.SortStableFunc(unchecked, byWaiting)
 	for _, f := range affected {
 		// Little may be left of it, so each new removal is worth a try.
-		if f.Size > l.room && f.lackedRoom == l.removals.last {
+		if f.Size > l.room && f.LackedRoom == l.removals.Last {
 			continue
 		}
-		if !yield(fileJob{kind: purge, segments: []*segmentFile{f}}) {
+		if !yield(fileJob{kind: purge, segments: []*version.SegmentFile{f}}) {
 			return
 		}
 	}
@@ -235,7 +233,7 @@ func (l *layout) purges(yield func(fileJob) bool) {
 func (l *layout) tablePurges(yield func(fileJob) bool) {
 	for i, f := range l.Tables {
 		tables := l.Tables[i : i+1]
-		if f.available() && l.Dropped.meets(f.numbers()) && l.fits(filesOf(tables)) &&
+		if f.Available() && l.Dropped.Meets(f.NumberRange()) && l.fits(version.FilesOf(tables)) &&
 			!yield(fileJob{kind: mergeTables, tables: tables}) {
 			return
 		}
@@ -249,12 +247,12 @@ func (l *layout) splits(yield func(fileJob) bool) bool {
 		return true
 	}
 	// What moves down from a longer period should be there before a shorter one moves on.
-	long := slices.SortedStableFunc(slices.Values(l.groups), func(a, b *group) int { return b.level - a.level })
+	long := slices.SortedStableFunc(slices.Values(l.groups), func(a, b *group) int { return b.Level - a.Level })
 	for _, g := range long {
-		if g.level == 0 {
+		if g.Level == 0 {
 			break
 		}
-		var segments []*segmentFile
+		var segments []*version.SegmentFile
 		for _, f := range g.segments {
 			switch j, tooLarge := l.frontJob(f); {
 			case !tooLarge && f.Size <= l.room:
@@ -263,21 +261,21 @@ func (l *layout) splits(yield func(fileJob) bool) bool {
 				return false
 			}
 		}
-		size, limit := sizeOf(segments), l.longBytes()
+		size, limit := version.SizeOf(segments), l.longBytes()
 		switch {
 		case l.scattered:
-		case g.below > lateShare*samplesOf(segments) && (size > smallBytes/4 || !l.isMuchOfItsDays(segments)):
+		case g.below > lateShare*version.SamplesOf(segments) && (size > version.SmallBytes/4 || !l.isMuchOfItsDays(segments)):
 			// These are late samples, which each expiry of a day writes again.
-			limit = min(limit, max(l.dayBytes/dayShare, smallBytes/4))
-		case g.below > samplesOf(segments): // the end of a restore
+			limit = min(limit, max(l.dayBytes/dayShare, version.SmallBytes/4))
+		case g.below > version.SamplesOf(segments): // the end of a restore
 			limit = 0
 		case l.local < maxSegments*3/4: // or else days that share a segment stay in it
-			limit = min(limit, max(l.dayBytes/dayShare, smallBytes))
+			limit = min(limit, max(l.dayBytes/dayShare, version.SmallBytes))
 		}
 		if size <= limit {
 			continue
 		}
-		for len(segments) > 1 && sizeOf(segments) > min(l.longBytes(), l.room) {
+		for len(segments) > 1 && version.SizeOf(segments) > min(l.longBytes(), l.room) {
 			segments = segments[1:]
 		}
 		if !l.offer(yield, split, segments) {
@@ -288,24 +286,24 @@ func (l *layout) splits(yield func(fileJob) bool) bool {
 }
 
 // isMuchOfItsDays reports whether segments hold more than late samples would, beside the days that they span.
-func (l *layout) isMuchOfItsDays(segments []*segmentFile) bool {
+func (l *layout) isMuchOfItsDays(segments []*version.SegmentFile) bool {
 	if len(segments) == 0 {
 		return false
 	}
 	var inDays int64
-	span := wholeDays(timesOf(segments))
+	span := version.WholeDays(version.TimesOf(segments))
 	for _, f := range l.Segments {
-		if span.Start <= f.Times.Start && f.Times.End <= span.End && periodOf(f.Times).level == 0 {
+		if span.Start <= f.Times.Start && f.Times.End <= span.End && version.PeriodOf(f.Times).Level == 0 {
 			inDays += f.Samples
 		}
 	}
-	return inDays > 0 && inDays <= lateShare*samplesOf(segments)
+	return inDays > 0 && inDays <= lateShare*version.SamplesOf(segments)
 }
 
 // lastMerges makes each finished day one segment.
 func (l *layout) lastMerges(yield func(fileJob) bool) bool {
 	for _, g := range slices.Backward(l.groups) {
-		if g.level == 0 && l.finished[g.start()] && !l.offer(yield, lastMerge, allButAFewSamples(g.segments)) {
+		if g.Level == 0 && l.finished[g.Start()] && !l.offer(yield, lastMerge, allButAFewSamples(g.segments)) {
 			return false
 		}
 	}
@@ -317,12 +315,12 @@ func (l *layout) packs(yield func(fileJob) bool) bool {
 	if l.local <= maxSegments {
 		return true
 	}
-	var cheapest []*segmentFile
-	cost := func(segments []*segmentFile) int64 { return sizeOf(segments) / int64(len(segments)-1) }
-	for level := 1; level <= topLevel && cheapest == nil; level++ {
+	var cheapest []*version.SegmentFile
+	cost := func(segments []*version.SegmentFile) int64 { return version.SizeOf(segments) / int64(len(segments)-1) }
+	for level := 1; level <= version.TopLevel && cheapest == nil; level++ {
 		for _, g := range l.groupsAt(level) {
 			// Splits must not undo it. So the result is well below their limit, and has nothing beneath it.
-			mayPack := len(g.segments) > 1 && sizeOf(g.segments) <= l.longBytes()/2 && g.below == 0
+			mayPack := len(g.segments) > 1 && version.SizeOf(g.segments) <= l.longBytes()/2 && g.below == 0
 			if mayPack && (cheapest == nil || cost(g.segments) < cost(cheapest)) {
 				cheapest = g.segments
 			}
@@ -333,32 +331,16 @@ func (l *layout) packs(yield func(fileJob) bool) bool {
 
 // groupsAt returns the groups that there would be if those of the lower levels were joined at this one.
 func (l *layout) groupsAt(level int) []*group {
-	joined := make(map[period]*group)
+	joined := make(map[version.Period]*group)
 	for _, g := range l.groups {
-		if g.level > level {
+		if g.Level > level {
 			continue
 		}
-		at := g.within(level)
+		at := g.Within(level)
 		if joined[at] == nil {
-			joined[at] = &group{period: at}
+			joined[at] = &group{Period: at}
 		}
 		joined[at].segments = append(joined[at].segments, g.segments...)
 	}
 	return slices.SortedFunc(maps.Values(joined), comparePeriods)
-}
-
-func (h *handle) available() bool { return !h.busy && !h.damaged.Load() }
-
-func sizeOf(segments []*segmentFile) (bytes int64) {
-	for _, f := range segments {
-		bytes += f.Size
-	}
-	return bytes
-}
-
-func samplesOf(segments []*segmentFile) (samples int64) {
-	for _, f := range segments {
-		samples += f.Samples
-	}
-	return samples
 }

@@ -15,7 +15,9 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/budget"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 var (
@@ -94,7 +96,7 @@ func (m *meters) readDay(n int64, match string, want int) {
 func (m *meters) requireDailySegments(first, days int64) {
 	m.Helper()
 	largest := make(map[int64]int64)
-	for _, f := range m.store.view.Load().Segments {
+	for _, f := range m.store.versions.Current().Segments {
 		if n := (f.Times.Start - m.first) / day; n == (f.Times.End-m.first)/day {
 			largest[n] = max(largest[n], f.Samples)
 		}
@@ -167,7 +169,7 @@ func TestTheSegmentsOfTheCurrentDayDoNotOverlap(t *testing.T) {
 			m.save(m.run(0, from, minutes), m.run(1, from, minutes), m.run(2, from, minutes))
 			flush(t, m.store)
 			from += minutes
-			segments := m.store.view.Load().Segments
+			segments := m.store.versions.Current().Segments
 			if len(segments) > dayParts {
 				t.Fatalf("after minute %d, the day has %d segments", from, len(segments))
 			}
@@ -185,7 +187,7 @@ func TestARestoreEndsInASegmentForEachDay(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const days = 400
-		m := newMeters(t, 16, periodOf(piece.Range{Start: epoch, End: epoch}).within(1).start()-160*day, Options{Memory: 2 << 20})
+		m := newMeters(t, 16, version.PeriodOf(piece.Range{Start: epoch, End: epoch}).Within(1).Start()-160*day, Options{Memory: 2 << 20})
 		m.restore(days)
 		leaveAlone()
 		m.requireDailySegments(0, days)
@@ -211,7 +213,7 @@ func oneGiant(t *testing.T, count, days int) *meters {
 	m := newMeters(t, count, epoch, Options{Version3: never})
 	m.restore(days)
 	leaveAlone()
-	if v := m.store.view.Load(); len(v.Segments) != 1 || v.Version != 2 {
+	if v := m.store.versions.Current(); len(v.Segments) != 1 || v.Version != 2 {
 		t.Fatalf("there are %d segments, of version %d", len(v.Segments), v.Version)
 	}
 	return m
@@ -230,7 +232,7 @@ func TestTenThousandSmallDaysShareSegments(t *testing.T) {
 			}
 		}
 		leaveAlone()
-		if n := len(s.view.Load().Segments); n > maxSegments || n < maxSegments/2 {
+		if n := len(s.versions.Current().Segments); n > maxSegments || n < maxSegments/2 {
 			t.Errorf("there are %d segments", n)
 		}
 		holds(t, s, m)
@@ -249,7 +251,7 @@ func TestAScanOfManyDaysFitsItsMemory(t *testing.T) {
 		flush(t, s)
 	}
 	samples, peak := measureScan(s)
-	if segments := len(s.view.Load().Segments); segments != days || samples != days*count || peak > ScanBytes {
+	if segments := len(s.versions.Current().Segments); segments != days || samples != days*count || peak > budget.ScanBytes {
 		t.Errorf("a scan of %d samples in %d segments held %d KiB", samples, segments, peak>>10)
 	}
 }
@@ -287,7 +289,7 @@ func TestASeriesWithLongLabelsLeavesTheDaysApart(t *testing.T) {
 		m.set(long, epoch+n*day, 1)
 		flush(t, s)
 	}
-	if n := len(s.view.Load().Segments); n != 40 {
+	if n := len(s.versions.Current().Segments); n != 40 {
 		t.Errorf("40 days lie in %d segments", n)
 	}
 	holds(t, s, m)
@@ -300,13 +302,13 @@ func TestAStoreKeepsTheLastReleasesFormatUntilItsPeersKnowTheNew(t *testing.T) {
 		agreed := time.Now().Add(time.Hour)
 		m.reopen(Options{Version3: func() bool { return time.Now().After(agreed) }})
 		leaveAlone()
-		if data := must(m.store.readManifest()); !strings.HasPrefix(string(data), manifestMagic+"\x02\x00\x00\x00{") {
+		if data := must(m.store.versions.ReadManifest()); !strings.HasPrefix(string(data), version.ManifestMagic+"\x02\x00\x00\x00{") {
 			t.Fatalf("the manifest begins with %.20q", data)
 		}
 		leaveAlone()
 		// A replica that starts does not know at once what was agreed.
 		m.reopen(Options{Version3: never})
-		v := m.store.view.Load()
+		v := m.store.versions.Current()
 		if v.Version != 3 || len(v.Segments) != 10 {
 			t.Errorf("there are %d segments, of version %d", len(v.Segments), v.Version)
 		}
@@ -317,14 +319,14 @@ func TestPeriods(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 10_000 {
 		start := series.MinTime + random.Int64N(series.MaxTime-series.MinTime)
-		times := allTimes
+		times := version.AllTimes
 		times.Start, times.End = start, min(start+int64(math.Exp2(random.Float64()*50)), series.MaxTime)
-		p, cuts := periodOf(times), cutsOf(times)
-		if p.level > topLevel || p.start() > times.Start || (period{p.level, p.index + 1}).start() <= times.End {
+		p, cuts := version.PeriodOf(times), cutsOf(times)
+		if p.Level > version.TopLevel || p.Start() > times.Start || (version.Period{Level: p.Level, Index: p.Index + 1}).Start() <= times.End {
 			t.Fatalf("%+v lies in %+v", times, p)
 		}
 		for i, end := range append(cuts, times.End+1) {
-			if times.End = end - 1; p.level > 0 && periodOf(times).level >= p.level || i == maxParts {
+			if times.End = end - 1; p.Level > 0 && version.PeriodOf(times).Level >= p.Level || i == maxParts {
 				t.Fatalf("part %d of %+v is %+v", i, p, times)
 			}
 			times.Start = end
@@ -337,7 +339,7 @@ func TestASmallEndOfARestoreJoinsItsDays(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const days, count, sealed = 48, 16, 13
-		m := newMeters(t, count-1, periodOf(piece.Range{Start: epoch, End: epoch}).within(1).start()-160*day, Options{})
+		m := newMeters(t, count-1, version.PeriodOf(piece.Range{Start: epoch, End: epoch}).Within(1).Start()-160*day, Options{})
 		m.restore(days)
 		for n := range days {
 			if n == sealed {

@@ -76,9 +76,9 @@ func (s *Store) loadPiece(ctx context.Context, number uint64, record stream.Reco
 	}
 	defer w.close()
 	if number == 0 {
-		number = w.addSeries(s.hasher.ID(record.Key()), record.Key())
+		number = w.addSeries(s.versions.Hasher.ID(record.Key()), record.Key())
 	}
-	w.active.mu.Lock()
-	defer w.active.mu.Unlock()
+	w.active.Mu.Lock()
+	defer w.active.Mu.Unlock()
 	return number, w.addRun(number, samples, record.Chunk())
 }

@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A dashboard sends the same selectors at each refresh. A table file never changes, and it says nothing of samples,
@@ -40,16 +41,16 @@ func filterIDOf(filter selector.Filter) filterID {
 }
 
 // openTable returns a cursor over a file's selected series.
-func (s *scan) openTable(f *tableFile, selection *table.Selection, readAhead int64) table.Cursor {
+func (s *scan) openTable(f *version.TableFile, selection *table.Selection, readAhead int64) table.Cursor {
 	open := func() table.Cursor {
-		opened := f.open()
+		opened := f.Open()
 		opened.Shared = s.shared
 		return opened.Cursor(selection, readAhead)
 	}
 	if readsAll := s.record == nil && s.req.After.IsZero() && s.listing == nil && s.req.Thin <= 1; s.shared == nil || !readsAll {
 		return open()
 	}
-	id := matchesID{f.disk, filterIDOf(s.filter.Filter)}
+	id := matchesID{f.Disk, filterIDOf(s.filter.Filter)}
 	if known, found := s.store.matches.Get(id); found {
 		return &matchesCursor{rest: known}
 	}

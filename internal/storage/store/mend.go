@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"kestrelgrid.example/sluice/internal/storage/store/budget"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // MendOptions say where a mend gets what the store has lost.
@@ -24,7 +27,7 @@ type MendOptions struct {
 
 // Mended returns the last entry whose effects a mend may have brought from a peer that was ahead. Until the
 // store has applied it, its samples are those of no single place in the log, and it answers no scan.
-func (s *Store) Mended() uint64 { return s.view.Load().Mended }
+func (s *Store) Mended() uint64 { return s.versions.Current().Mended }
 
 // Mend rewrites each file that is known to be damaged, from what is left of it and from the peers.
 // A file that cannot be mended stays as it is, and holds up no other. The error is ErrOutOfStep if
@@ -36,32 +39,32 @@ func (s *Store) Mend(ctx context.Context, opts MendOptions) (err error) {
 	}
 	failed := make(map[int64]bool)
 	for {
-		f, found := s.view.Load().nextToMend(failed)
+		f, found := nextToMend(&s.versions.Current().Contents, failed)
 		if !found {
 			return err
 		}
-		if failure := s.notice(m.mend(f.Number)); failure != nil && !errors.Is(failure, errMendAgain) {
+		if failure := s.versions.Notice(m.mend(f.Number)); failure != nil && !errors.Is(failure, errMendAgain) {
 			failed[f.Number] = true
-			err = errors.Join(err, fmt.Errorf("%s: %w", s.filePath(f.Number, f.suffix), failure))
+			err = errors.Join(err, fmt.Errorf("%s: %w", s.versions.FilePath(f.Number, f.Suffix), failure))
 		}
 	}
 }
 
 // MendBytes is what Mend holds beside two pages: as much as a scan, and the buffers of a merge.
-func (s *Store) MendBytes() int64 { return ScanBytes + s.budget.job() }
+func (s *Store) MendBytes() int64 { return budget.ScanBytes + s.versions.Budget.Job() }
 
 // nextToMend returns a damaged file. Tables come first, since a segment is rewritten by walking them.
 // Segments of many days come last, since they would take in what the days have lost.
-func (c *contents) nextToMend(failed map[int64]bool) (_ file, found bool) {
-	segments := slices.SortedStableFunc(slices.Values(c.Segments), func(a, b *segmentFile) int {
-		return periodOf(a.Times).level - periodOf(b.Times).level
+func nextToMend(c *version.Contents, failed map[int64]bool) (_ version.File, found bool) {
+	segments := slices.SortedStableFunc(slices.Values(c.Segments), func(a, b *version.SegmentFile) int {
+		return version.PeriodOf(a.Times).Level - version.PeriodOf(b.Times).Level
 	})
-	for f := range (&contents{Tables: c.Tables, Segments: segments}).files {
-		if f.damaged.Load() && !failed[f.Number] {
+	for f := range (&version.Contents{Tables: c.Tables, Segments: segments}).Files {
+		if f.Damaged.Load() && !failed[f.Number] {
 			return f, true
 		}
 	}
-	return file{}, false
+	return version.File{}, false
 }
 
 // A mender mends one file at a time.
@@ -74,14 +77,14 @@ type mender struct {
 	giveUpKeys bool
 	hasLost    func() bool
 
-	contents *contents
-	removals removals // those of contents
+	contents *version.Contents
+	removals version.Removals // those of contents
 	throttle *throttle
 	reach    uint64 // of the pages that this attempt has fetched
 	shrunk   shrunk
 }
 
-func (m *mender) stopped() error { return cmp.Or(m.ctx.Err(), m.store.stopped()) }
+func (m *mender) stopped() error { return cmp.Or(m.ctx.Err(), m.store.versions.Stopped()) }
 
 // mend may leave a damaged rest of the file, as a new one. It does nothing if the file has gone meanwhile.
 func (m *mender) mend(number int64) (err error) {
@@ -91,27 +94,27 @@ func (m *mender) mend(number int64) (err error) {
 	}
 	defer func() { m.store.jobs.unclaim(c, err == nil) }()
 	defer m.store.machine.changes.noteMend()
-	m.contents, m.removals, m.throttle = &c.contents, c.removals, m.store.newThrottle(repair)
-	if i := slices.IndexFunc(c.Tables, func(f *tableFile) bool { return f.Number == number }); i >= 0 {
+	m.contents, m.removals, m.throttle = &c.Contents, c.removals, m.store.newThrottle(repair)
+	if i := slices.IndexFunc(c.Tables, func(f *version.TableFile) bool { return f.Number == number }); i >= 0 {
 		err = m.mendTable(c.Tables[i])
 	} else {
-		i := slices.IndexFunc(c.Segments, func(f *segmentFile) bool { return f.Number == number })
+		i := slices.IndexFunc(c.Segments, func(f *version.SegmentFile) bool { return f.Number == number })
 		err = m.mendSegment(c.Segments[i])
 	}
 	if err == nil && m.shrunk.from != number {
-		m.store.opts.Log.Info("mended a file of the store", "file", number)
+		m.store.versions.Log.Info("mended a file of the store", "file", number)
 	}
 	return err
 }
 
 // ifRoom rewrites a file of some size, unless that would only fill the disk. Little may
 // be left of a file after a removal, so each new one is worth a try.
-func (m *mender) ifRoom(h *handle, size int64, rewrite func() error) error {
-	room, removal, tried := m.throttle.room(), m.removals.last, false
+func (m *mender) ifRoom(h *version.Handle, size int64, rewrite func() error) error {
+	room, removal, tried := m.throttle.room(), m.removals.Last, false
 	if size <= room {
 		return rewrite()
 	}
-	m.store.jobs.update(func() { tried, h.lackedRoom = h.lackedRoom == removal, removal })
+	m.store.jobs.update(func() { tried, h.LackedRoom = h.LackedRoom == removal, removal })
 	if !tried {
 		return rewrite()
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // goOnAlone does what the seed of a shard does, whose log ends where the store is.
@@ -44,7 +45,7 @@ func TestAMendUncoversNoReplacedValueForADeletionThatIsGivenUp(t *testing.T) {
 		"after a purge and a restart": func(t *testing.T, s *Store, d *sizedDisk) *Store {
 			holdJobs(s, false)
 			leaveAlone()
-			if v := s.view.Load(); len(v.replacers(v.Segments[0])) > 0 {
+			if v := s.versions.Current(); len(v.Replacers(v.Segments[0])) > 0 {
 				t.Fatal("the day is not purged")
 			}
 			check(t, s.Close())
@@ -73,7 +74,7 @@ func TestAPeerThatIsNotAheadSuppliesWhatAnUndoneMendHadBrought(t *testing.T) {
 	m := daysInOrder(t, 2, s, ahead, level)
 	saveOne(m, epoch+5*minute, 7, true, s, ahead, level)
 	saveOne(model{}, epoch, 8, true, ahead)
-	flipBit(t, s.fs, s.view.Load().Segments[0].disk.Path, 0)
+	flipBit(t, s.versions.FS, s.versions.Current().Segments[0].Disk.Path, 0)
 	scrubAll(t, s)
 	check(t, mend(s, ahead))
 	goOnAlone(t, s, level)
@@ -97,7 +98,7 @@ func mendedAhead(t *testing.T) (s *Store, d *sizedDisk, m model, entries [][]byt
 	for _, entry := range entries {
 		must(apply(peer, entry))
 	}
-	flipBit(t, d, s.view.Load().Segments[0].disk.Path, 0)
+	flipBit(t, d, s.versions.Current().Segments[0].Disk.Path, 0)
 	scrubAll(t, s)
 	check(t, mend(s, peer))
 	return s, d, m, entries
@@ -130,7 +131,7 @@ func TestAMendIsFinalOnceItsEntriesAreDurable(t *testing.T) {
 		m.remove(filterFor(meter(2)), epoch, epoch)
 		m.set(numbered(0), epoch, 2)
 		time.Sleep(48 * time.Hour)
-		if v := s.view.Load(); len(v.ProvisionalMends) > 0 || len(v.Segments) > 3 {
+		if v := s.versions.Current(); len(v.ProvisionalMends) > 0 || len(v.Segments) > 3 {
 			t.Errorf("%d mends are provisional, and two days have %d segments", len(v.ProvisionalMends), len(v.Segments))
 		}
 		goOnAlone(t, s)
@@ -154,7 +155,7 @@ func TestADeletionFreesAFullDiskOfAProvisionalMend(t *testing.T) {
 			must(apply(s, entry))
 		}
 		holdJobs(s, false)
-		if err := s.Flush(t.Context()); !errors.Is(err, ErrFull) || len(s.view.Load().ProvisionalMends) == 0 {
+		if err := s.Flush(t.Context()); !errors.Is(err, ErrFull) || len(s.versions.Current().ProvisionalMends) == 0 {
 			t.Fatalf("a flush gave %v", err)
 		}
 		must(apply(s, deletion(s, "*", epoch, epoch+day-1)))
@@ -179,7 +180,7 @@ func TestAStoreThatGoesOnAloneGivesUpKeysThatNoReplicaHas(t *testing.T) {
 		save(t, s, numbered(50), evenly(epoch, 1, 1, 5))
 		flush(t, s)
 		save(t, s, numbered(1), evenly(epoch+day, 1, 1, 1)) // in the memtable
-		lost := s.view.Load().Tables[0].disk.Path
+		lost := s.versions.Current().Tables[0].Disk.Path
 		for i := range 1000 {
 			flipBit(t, d, lost, float64(i)/1000)
 		}
@@ -203,8 +204,8 @@ func TestAStoreThatGoesOnAloneGivesUpKeysThatNoReplicaHas(t *testing.T) {
 		holds(t, s, m)
 		must(apply(s, deletion(s, meter(1), series.MinTime, series.MaxTime)))
 		leaveAlone()
-		if holds(t, s, m); samplesOf(s.view.Load().Segments) != 4 {
-			t.Errorf("after a deletion, the segments hold %d samples", samplesOf(s.view.Load().Segments))
+		if holds(t, s, m); version.SamplesOf(s.versions.Current().Segments) != 4 {
+			t.Errorf("after a deletion, the segments hold %d samples", version.SamplesOf(s.versions.Current().Segments))
 		}
 	})
 }

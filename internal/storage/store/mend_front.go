@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // maxFronts bounds the segments that the mend of one leaves.
@@ -14,17 +15,17 @@ const maxFronts = 256
 
 // shrunk is what a mender knows about the rest of a segment whose front it has just moved.
 type shrunk struct {
-	from    int64   // the number of that segment
-	whole   *handle // its handle
-	damaged int64   // the ordinal of its first page with damage
+	from    int64           // the number of that segment
+	whole   *version.Handle // its handle
+	damaged int64           // the ordinal of its first page with damage
 }
 
 // mendSegment rewrites f. If the disk has no room for that, it moves a front as a split does, and
 // leaves a rest that counts as damaged. Once the fronts have passed all damage, the rest stays as it is.
-func (m *mender) mendSegment(f *segmentFile) error {
-	begun := f.former != nil && f.former == m.shrunk.whole
+func (m *mender) mendSegment(f *version.SegmentFile) error {
+	begun := f.Former != nil && f.Former == m.shrunk.whole
 	whole := func() error {
-		part, err := f.open().Part(f.Size, m.stopped)
+		part, err := f.Open().Part(f.Size, m.stopped)
 		if err != nil {
 			return err
 		}
@@ -37,8 +38,8 @@ func (m *mender) mendSegment(f *segmentFile) error {
 		}
 	}
 	// Only its size says where the segment lies in a file that may be a copy without the front.
-	if !m.store.usesVersion3() || f.sequential().Size != f.Size || f.Moved.Pages == 0 && m.frontBytes(f) == 0 {
-		return m.ifRoom(f.handle, f.Size, whole)
+	if !m.store.versions.UsesVersion3() || f.Sequential().Size != f.Size || f.Moved.Pages == 0 && m.frontBytes(f) == 0 {
+		return m.ifRoom(f.Handle, f.Size, whole)
 	}
 
 	damaged := m.shrunk.damaged
@@ -53,32 +54,32 @@ func (m *mender) mendSegment(f *segmentFile) error {
 	}
 	size := m.frontBytes(f)
 	if size == 0 {
-		return m.ifRoom(f.handle, f.Size, whole)
+		return m.ifRoom(f.Handle, f.Size, whole)
 	}
-	part, err := f.open().Part(size, m.stopped)
+	part, err := f.Open().Part(size, m.stopped)
 	if err != nil {
 		return err
 	}
 	size = f.Size // lost pages may reach far
 	if part.Rest != nil {
 		size -= part.Rest.Size
-		m.shrunk = shrunk{f.Number, f.handle, damaged}
+		m.shrunk = shrunk{f.Number, f.Handle, damaged}
 	}
-	return m.ifRoom(f.handle, size, func() error { return m.mendPart(f, part) })
+	return m.ifRoom(f.Handle, size, func() error { return m.mendPart(f, part) })
 }
 
 // frontBytes returns how much of f can move at a time, or 0.
-func (m *mender) frontBytes(f *segmentFile) int64 {
+func (m *mender) frontBytes(f *version.SegmentFile) int64 {
 	size := m.throttle.room() / 2
-	if f.front == frontStays || size < max(minFrontBytes, f.Size/maxFronts) {
+	if f.Front == version.FrontStays || size < max(minFrontBytes, f.Size/maxFronts) {
 		return 0
 	}
 	return size
 }
 
 // findDamage returns the ordinal of f's first page with damage. If there is none, it records that f is sound.
-func (m *mender) findDamage(f *segmentFile) (page int64, err error) {
-	file := f.open()
+func (m *mender) findDamage(f *version.SegmentFile) (page int64, err error) {
+	file := f.Open()
 	if page, err = file.SoundPages(m.stopped); err != nil || page < f.Directory.Entries {
 		return page, err
 	}
@@ -93,19 +94,19 @@ func (m *mender) findDamage(f *segmentFile) (page int64, err error) {
 	if err != nil || page < f.Directory.Entries {
 		return page, err
 	}
-	err = m.store.commit(nil, nil, func(c *contents) { c.Segments[slices.Index(c.Segments, f)] = &sound })
-	f.damaged.Store(err != nil)
+	err = m.store.versions.Commit(nil, nil, func(c *version.Contents) { c.Segments[slices.Index(c.Segments, f)] = &sound })
+	f.Damaged.Store(err != nil)
 	return page, err
 }
 
 // freeFront waits until the space of f's front is given back. A job or the scrub soon
 // lets go of it, but a snapshot may take hours, and other files may need a mend by then.
-func (m *mender) freeFront(f *segmentFile) error {
-	for deadline := time.Now().Add(tickInterval); f.holdsFront(); {
+func (m *mender) freeFront(f *version.SegmentFile) error {
+	for deadline := time.Now().Add(tickInterval); f.HoldsFront(); {
 		switch err := m.stopped(); {
 		case err != nil:
 			return err
-		case f.mayFreeFront():
+		case f.MayFreeFront():
 			m.store.freeFront(f)
 		case time.Now().After(deadline):
 			return fmt.Errorf("%w, and a peer's copy keeps the segment from shrinking", ErrFull)

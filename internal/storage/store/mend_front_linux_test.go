@@ -49,14 +49,14 @@ func newGiant(t *testing.T, dir string, fs vfs.FS) *giant {
 func (g *giant) upgrade(free int64) {
 	check(g.t, g.Close())
 	g.disk.size.Store(g.disk.used() + free)
-	g.Store = must(Open(g.dir, testID, Options{FS: g.disk, Memory: 1 << 20}))
+	g.Store = must(Open(g.versions.Dir, testID, Options{FS: g.disk, Memory: 1 << 20}))
 }
 
 // damage flips a bit in each of some places, and has the store remember that.
 func (g *giant) damage(offsets ...int64) ScrubProgress {
-	f := g.view.Load().Segments[0]
+	f := g.versions.Current().Segments[0]
 	for _, offset := range offsets {
-		flipBit(g.t, g.disk, f.disk.Path, (float64(offset)+0.5)/float64(f.Size))
+		flipBit(g.t, g.disk, f.Disk.Path, (float64(offset)+0.5)/float64(f.Size))
 	}
 	scrubAll(g.t, g.Store)
 	return g.ScrubProgress()
@@ -64,12 +64,12 @@ func (g *giant) damage(offsets ...int64) ScrubProgress {
 
 // pageNear returns the offset of a page at about a share of the segment. It finds one by what damage there does.
 func (g *giant) pageNear(share float64) int64 {
-	f := g.view.Load().Segments[0]
+	f := g.versions.Current().Segments[0]
 	for offset := int64(share * float64(f.Size)); ; offset += 2 << 10 {
 		at := (float64(offset) + 0.5) / float64(f.Size)
-		flipBit(g.t, g.disk, f.disk.Path, at)
-		err := f.open().Newest(func(uint64, int64) {})
-		flipBit(g.t, g.disk, f.disk.Path, at)
+		flipBit(g.t, g.disk, f.Disk.Path, at)
+		err := f.Open().Newest(func(uint64, int64) {})
+		flipBit(g.t, g.disk, f.Disk.Path, at)
 		if err != nil {
 			return offset
 		}
@@ -82,9 +82,9 @@ func (g *giant) requireSoundDays() {
 	leaveAlone()
 	holds(g.t, g.Store, g.model)
 	scrubAll(g.t, g.Store)
-	for _, f := range g.view.Load().Segments {
-		if f.damaged.Load() || f.Size > g.held/giantDays*3/2 {
-			g.t.Errorf("a segment has %d of %d bytes, and damaged is %v", f.Size, g.held, f.damaged.Load())
+	for _, f := range g.versions.Current().Segments {
+		if f.Damaged.Load() || f.Size > g.held/giantDays*3/2 {
+			g.t.Errorf("a segment has %d of %d bytes, and damaged is %v", f.Size, g.held, f.Damaged.Load())
 		}
 	}
 }
@@ -113,7 +113,7 @@ func TestADamagedSegmentOfMonthsIsMendedWithinTheFreeSpace(t *testing.T) {
 		"a chunk":              func(g *giant) []int64 { return []int64{g.held / 2} },
 		"the first, and later": func(g *giant) []int64 { return []int64{0, g.held * 9 / 10} },
 		"two pages":            func(g *giant) []int64 { return []int64{g.pageNear(0.2), g.pageNear(0.7)} },
-		"the last page":        func(g *giant) []int64 { return []int64{g.view.Load().Segments[0].Size - 3<<10} },
+		"the last page":        func(g *giant) []int64 { return []int64{g.versions.Current().Segments[0].Size - 3<<10} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			withGiant(t, vfs.Default, func(t *testing.T, g *giant) {
@@ -126,7 +126,7 @@ func TestADamagedSegmentOfMonthsIsMendedWithinTheFreeSpace(t *testing.T) {
 				}
 				holds(t, g.Store, g.model)
 				g.requireSoundDays()
-				if free := g.disk.size.Load() - g.disk.peak.Load(); free < g.budget.diskMargin() {
+				if free := g.disk.size.Load() - g.disk.peak.Load(); free < g.versions.Budget.DiskMargin() {
 					t.Errorf("%d bytes were left at the peak", free)
 				}
 			})
@@ -142,7 +142,7 @@ func TestWhatAMendLeavesOfASegmentHasItsChecksum(t *testing.T) {
 		g.jobs.update(func() { g.jobs.rewriting = true }) // keeps the rest from being split
 		check(t, mend(g.Store, g.peer))
 		scrubAll(t, g.Store)
-		segments := g.view.Load().Segments
+		segments := g.versions.Current().Segments
 		if rest := segments[len(segments)-1]; rest.Size < g.held*2/3 || rest.Suspect || g.Stats().DamagedFiles > 0 {
 			t.Errorf("of %d bytes, the mend has left %+v", g.held, rest)
 		}
@@ -155,7 +155,7 @@ func TestAMendOfFrontsGoesOnAfterARestartAndInACopy(t *testing.T) {
 		found := g.damage(g.held * 2 / 3)
 		g.upgrade(g.held / 3)
 		g.ResumeScrub(found)
-		if err := mend(g.Store, new(hungPeer)); err == nil || !hasMoved(g.view.Load().Segments) {
+		if err := mend(g.Store, new(hungPeer)); err == nil || !hasMoved(g.versions.Current().Segments) {
 			t.Fatalf("without a peer, the fronts before the damage have not moved: %v", err)
 		}
 		g.upgrade(g.held / 3)
@@ -205,7 +205,7 @@ func TestWithoutHardLinksASegmentOfMonthsIsPurgedAndSplitWhole(t *testing.T) {
 		must(apply(g.Store, deletion(g.Store, "*", series.MinTime, epoch+giantDays/2*day-1)))
 		g.model.remove(everything, series.MinTime, epoch+giantDays/2*day-1)
 		g.requireSoundDays()
-		if n := len(g.view.Load().Tombstones); n > 0 {
+		if n := len(g.versions.Current().Tombstones); n > 0 {
 			t.Errorf("%d deletions wait", n)
 		}
 	})

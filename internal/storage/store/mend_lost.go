@@ -7,8 +7,10 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A lostRun is consecutive fragments of a segment that the store cannot read, or whose replacements it cannot.
@@ -24,14 +26,14 @@ var errRunEnds = errors.New("the run of lost fragments ends")
 func (a *attempt) salvageAfter(position series.Cursor) (run lostRun, _ error) {
 	var (
 		f     = a.file
-		own   = f.open().Cursor(0)
+		own   = f.Open().Cursor(0)
 		all   = append(openReplacers(a.replacers), own)
 		first series.Key
-		hull  = noTimes
+		hull  = version.NoTimes
 	)
-	tables := tableCursors(a.contents.Tables, nil, f.numbers(), nil)
-	err := a.store.rowsBetween(tables, position.Key, a.through.Key)(func(row table.Row) error {
-		if !f.numbers().has(row.Number) {
+	tables := read.TableCursors(a.contents.Tables, nil, f.NumberRange(), nil)
+	err := read.RowsBetween(a.store.versions, tables, position.Key, a.through.Key)(func(row table.Row) error {
+		if !f.NumberRange().Has(row.Number) {
 			return nil
 		}
 		all.focus(row)
@@ -64,7 +66,7 @@ func (a *attempt) salvageAfter(position series.Cursor) (run lostRun, _ error) {
 	if err != nil || first == nil {
 		return lostRun{}, err
 	}
-	a.store.opts.Log.Warn("samples are given up for good, unless a replica can read them",
+	a.store.versions.Log.Warn("samples are given up for good, unless a replica can read them",
 		"series", formatSeries(first, run.through.Key), "from", formatTime(hull.Start), "to", formatTime(hull.End))
 	run.in = a.ask(position, run.through.Key, hull)
 	run.in.giveUp()

@@ -8,17 +8,19 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // zeroChunks overwrites the chunks of some series in the store's last segment, and no page.
 func zeroChunks(t *testing.T, s *Store, isLost func(key series.Key, start int64) bool) {
-	v := s.view.Load()
+	v := s.versions.Current()
 	f := v.Segments[len(v.Segments)-1]
-	file := must(s.fs.OpenReadWrite(f.disk.Path, vfs.WriteCategoryUnspecified))
+	file := must(s.versions.FS.OpenReadWrite(f.Disk.Path, vfs.WriteCategoryUnspecified))
 	defer file.Close()
-	c, offset := f.open().Cursor(0), int64(0)
-	check(t, s.rowsOf(tableCursors(v.Tables, nil, allNumbers, nil))(func(row table.Row) error {
+	c, offset := f.Open().Cursor(0), int64(0)
+	check(t, read.RowsOf(s.versions, read.TableCursors(v.Tables, nil, version.AllNumbers, nil))(func(row table.Row) error {
 		c.Focus(row.Key, row.Number)
 		for fragment := must(c.At(series.MinTime)); fragment.Count > 0; fragment = must(c.At(fragment.MaxTime + 1)) {
 			size := len(must(c.AppendEncoded(nil, nil)))

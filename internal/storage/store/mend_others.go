@@ -12,7 +12,9 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // others are the files beside a segment that is being mended.
@@ -22,7 +24,7 @@ import (
 // Where the others are damaged too, they count as having nothing.
 type others struct {
 	*mender
-	reader *reader
+	reader *read.Reader
 	// anyValue also leaves out a sample if the others have another value for its time.
 	anyValue bool
 	// unanimous keeps a sample if any of them has another value, even a hidden one. The sample
@@ -38,39 +40,39 @@ type others struct {
 // leaving it out changes no answer. A sample with another value stays only if the segment shadows another. Otherwise
 // a later entry brings it. If an override gave that up, each merge would choose anew between the two values.
 func (m *segmentMend) shownByOthers() *others {
-	if m.contents.backlog > 0 { // then nothing tells what they show
+	if m.contents.Backlog > 0 { // then nothing tells what they show
 		return nil
 	}
-	tombstones := m.removals.tombstones.pick(func(t *tombstone) bool { return t.times.Overlaps(m.file.Times) })
-	r, shadows := newReader(m.neighbours(m.contents), tombstones, 0), m.oldestShadowed() != nil
+	tombstones := m.removals.Tombstones.Pick(func(t *version.Tombstone) bool { return t.Times.Overlaps(m.file.Times) })
+	r, shadows := read.New(m.neighbours(m.contents), tombstones, 0), m.oldestShadowed() != nil
 	return &others{mender: m.mender, reader: r, anyValue: !shadows, unanimous: shadows}
 }
 
 // storedByOthers is all that v has beside the segment, deleted or not, and so what the segment is unlikely to have held.
-func (m *segmentMend) storedByOthers(v *view) *others {
-	r := newReader(m.neighbours(&v.contents), nil, 0)
-	for memtable := range v.memtables {
-		r.addMemtable(memtable, false)
+func (m *segmentMend) storedByOthers(v *version.View) *others {
+	r := read.New(m.neighbours(&v.Contents), nil, 0)
+	for memtable := range v.Memtables {
+		r.AddMemtable(memtable, false)
 	}
 	return &others{mender: m.mender, reader: r, anyValue: true}
 }
 
-func (m *segmentMend) neighbours(c *contents) []*segmentFile {
-	return where(c.Segments, func(f *segmentFile) bool { return f.handle != m.file.handle && f.Times.Overlaps(m.file.Times) })
+func (m *segmentMend) neighbours(c *version.Contents) []*version.SegmentFile {
+	return version.Where(c.Segments, func(f *version.SegmentFile) bool { return f.Handle != m.file.Handle && f.Times.Overlaps(m.file.Times) })
 }
 
 // leaveOut returns those of a series' samples that the others lack.
 func (o *others) leaveOut(row table.Row, samples chunk.Samples) (chunk.Samples, error) {
 	span := piece.Range{Start: samples.Times[0], End: samples.Times[samples.Len()-1]}
-	o.reader.rewind()
-	o.reader.focus(row.Key, row.Number, span)
+	o.reader.Rewind()
+	o.reader.Focus(row.Key, row.Number, span)
 	o.needless = append(o.needless[:0], make([]bool, samples.Len())...)
 	err := visitShared(o.reader.Samples, samples, func(i int, same bool) { o.needless[i] = same || o.anyValue })
-	for layers := o.reader.layers; o.unanimous && err == nil && len(layers) > 0; layers = layers[1:] {
+	for layers := o.reader.Layers; o.unanimous && err == nil && len(layers) > 0; layers = layers[1:] {
 		o.single.Focus(layers[:1])
 		err = visitShared(o.single.Samples, samples, func(i int, same bool) { o.needless[i] = o.needless[i] && same })
 	}
-	if errors.Is(o.store.notice(err), ErrCorrupt) {
+	if errors.Is(o.store.versions.Notice(err), ErrCorrupt) {
 		return samples, nil
 	}
 	o.kept.Reset()
@@ -107,20 +109,20 @@ func (o *others) list(w *Want, limit int) (*Held, error) {
 		r    = o.reader
 		span = piece.Range{Start: max(w.Start, o.contents.State.Purged), End: w.End}
 	)
-	r.rewind()
-	tables := tableCursors(o.contents.Tables, nil, r.numbers, nil)
-	err := o.store.rowsBetween(tables, w.After.Key, w.Through)(func(row table.Row) error {
-		r.focus(row.Key, row.Number, span)
+	r.Rewind()
+	tables := read.TableCursors(o.contents.Tables, nil, r.Numbers, nil)
+	err := read.RowsBetween(o.store.versions, tables, w.After.Key, w.Through)(func(row table.Row) error {
+		r.Focus(row.Key, row.Number, span)
 		for from := w.startOf(row.Key, span); from <= span.End; {
-			recodes := r.union.Recodes
+			recodes := r.Union.Recodes
 			p, err := r.Piece(from, span.End, piece.Summarized)
-			if errors.Is(o.store.notice(err), ErrCorrupt) {
+			if errors.Is(o.store.versions.Notice(err), ErrCorrupt) {
 				break // nothing tells where the damage ends, and span may be decades
 			}
 			if err != nil || p.Count == 0 {
 				return cmp.Or(err, o.stopped())
 			}
-			if from = p.MaxTime + 1; o.unanimous && r.union.Recodes > recodes {
+			if from = p.MaxTime + 1; o.unanimous && r.Union.Recodes > recodes {
 				continue // its layers may overlap
 			}
 			if held.Hashes = append(held.Hashes, hashOf(row.Key, p.Summary)); len(held.Hashes) == limit {
@@ -165,7 +167,7 @@ func (h *Held) endsBy(position series.Cursor) bool {
 }
 
 // readPiece returns the first piece in span of the series that r is at. If it is held, its chunk is not read.
-func (h *Held) readPiece(r *reader, key series.Key, span piece.Range, form piece.Form) (piece.Piece, error) {
+func (h *Held) readPiece(r *read.Reader, key series.Key, span piece.Range, form piece.Form) (piece.Piece, error) {
 	if h != nil {
 		p, err := r.Piece(span.Start, span.End, piece.Summarized)
 		if _, held := slices.BinarySearch(h.Hashes, hashOf(key, p.Summary)); held || err != nil || p.Count == 0 {

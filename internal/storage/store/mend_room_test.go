@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A meteredPeer counts the bytes that it supplies.
@@ -61,7 +62,7 @@ func daysInOrder(t *testing.T, days int64, stores ...*Store) model {
 }
 
 // lateReadings writes one sample for each of 40 series, each in another day. It returns their segment in the first store.
-func lateReadings(t *testing.T, m model, offset int64, replace bool, stores ...*Store) *segmentFile {
+func lateReadings(t *testing.T, m model, offset int64, replace bool, stores ...*Store) *version.SegmentFile {
 	var items []write
 	for i := range 40 {
 		items = append(items, write{numbered(i), evenly(epoch+int64(i)*day+offset, 1, 1, 0.5)})
@@ -71,7 +72,7 @@ func lateReadings(t *testing.T, m model, offset int64, replace bool, stores ...*
 		must(apply(s, must(prepare(s, items, replace))))
 		flush(t, s)
 	}
-	segments := stores[0].view.Load().Segments
+	segments := stores[0].versions.Current().Segments
 	return segments[len(segments)-1]
 }
 
@@ -86,7 +87,7 @@ func TestAMendOfLateSamplesCostsAboutWhatWasLost(t *testing.T) {
 		s, other := newStore(t, Options{FS: d}), newStore(t, Options{})
 		m := daysInOrder(t, 40, s, other)
 		late := lateReadings(t, m, minute, false, s, other)
-		flipBit(t, d, late.disk.Path, inItsPage)
+		flipBit(t, d, late.Disk.Path, inItsPage)
 		scrubAll(t, s)
 
 		before, peer := d.tally(), &meteredPeer{Peer: other}
@@ -119,8 +120,8 @@ func TestAMendBesideADamagedSegmentCostsNoReadForEachDayBetween(t *testing.T) {
 		must(apply(store, must(prepare(store, strays, false))))
 		flush(t, store)
 	}
-	segments := s.view.Load().Segments
-	flipBit(t, d, segments[len(segments)-1].disk.Path, inItsPage)
+	segments := s.versions.Current().Segments
+	flipBit(t, d, segments[len(segments)-1].Disk.Path, inItsPage)
 	scrubAll(t, s)
 	flipBit(t, d, neighbour, 0.99) // in its page, and not yet known
 
@@ -139,7 +140,7 @@ func TestAMendKeepsReplacementsOfWhatOtherSegmentsHold(t *testing.T) {
 	m := daysInOrder(t, 40, s, peer)
 	release := holdPurges(s)
 	late := lateReadings(t, m, 0, true, s, peer)
-	flipBit(t, d, late.disk.Path, inItsPage)
+	flipBit(t, d, late.Disk.Path, inItsPage)
 	scrubAll(t, s)
 	release()
 	check(t, mend(s, peer))
@@ -153,17 +154,17 @@ func TestAMendKeepsAReplacementThatAnotherMendHasCopied(t *testing.T) {
 	m := daysInOrder(t, 40, s, peer)
 	holdJobs(s, true)
 	late, replacing := lateReadings(t, m, minute, false, s, peer), lateReadings(t, m, 0, true, s, peer)
-	flipBit(t, s.fs, late.disk.Path, inItsPage)
-	flipBit(t, s.fs, replacing.disk.Path, inItsPage)
+	flipBit(t, s.versions.FS, late.Disk.Path, inItsPage)
+	flipBit(t, s.versions.FS, replacing.Disk.Path, inItsPage)
 	scrubAll(t, s)
 	check(t, mend(s, peer))
 
 	saveMinute(t, s, m, 0, 1, epoch+day+2*minute)
 	flush(t, s)
-	v := must(s.acquire())
-	defer v.release()
-	oneDay := where(v.Segments, func(f *segmentFile) bool { return f.Times.Start >= epoch+day && f.Times.End < epoch+2*day })
-	l := newLayout(&v.contents, conditions{removals: v.removals(false)})
+	v := must(s.versions.Acquire())
+	defer v.Release()
+	oneDay := version.Where(v.Segments, func(f *version.SegmentFile) bool { return f.Times.Start >= epoch+day && f.Times.End < epoch+2*day })
+	l := newLayout(&v.Contents, conditions{removals: v.Removals(false)})
 	check(t, s.run(l, fileJob{kind: merge, segments: oneDay}))
 	holds(t, s, m)
 }
@@ -190,7 +191,7 @@ func TestAMendKeepsWhatWasWrittenAgainAfterADeletion(t *testing.T) {
 			flush(t, store)
 		}
 		m.remove(everything, epoch+minute, epoch+day+minute)
-		flipBit(t, s.fs, lateReadings(t, m, minute, false, s, peer).disk.Path, place)
+		flipBit(t, s.versions.FS, lateReadings(t, m, minute, false, s, peer).Disk.Path, place)
 		scrubAll(t, s)
 		check(t, mend(s, peer))
 		holds(t, s, m)
@@ -201,7 +202,7 @@ func TestAMendKeepsWhatADeletionHasLeftOfAChunk(t *testing.T) {
 	t.Parallel()
 	s, peer := newStore(t, Options{}), newStore(t, Options{})
 	m := daysInOrder(t, 1, s, peer)
-	flipBit(t, s.fs, segmentPath(s), 0)
+	flipBit(t, s.versions.FS, segmentPath(s), 0)
 	scrubAll(t, s)
 	for _, store := range []*Store{s, peer} {
 		must(apply(store, deletion(store, "*", epoch, epoch+day/2)))
@@ -225,10 +226,10 @@ func TestAMendDoesNotCountOnASampleThatAPurgeIsTakingAway(t *testing.T) {
 			flush(t, store)
 		}
 		// The purge has read the replacement before the damage, and commits after it.
-		before := must(s.acquire())
-		defer before.release()
+		before := must(s.versions.Acquire())
+		defer before.Release()
 		old, replacing := before.Segments[0], before.Segments[1]
-		flip := func() { flipBit(t, s.fs, replacing.disk.Path, 0) }
+		flip := func() { flipBit(t, s.versions.FS, replacing.Disk.Path, 0) }
 		flip()
 		scrubAll(t, s)
 		mended := make(chan error, 1)
@@ -238,8 +239,8 @@ func TestAMendDoesNotCountOnASampleThatAPurgeIsTakingAway(t *testing.T) {
 			t.Fatal("the mend has not waited for the purge")
 		}
 		flip()
-		began := newLayout(&before.contents, conditions{removals: before.removals(false)})
-		check(t, s.run(began, fileJob{kind: purge, segments: []*segmentFile{old}}))
+		began := newLayout(&before.Contents, conditions{removals: before.Removals(false)})
+		check(t, s.run(began, fileJob{kind: purge, segments: []*version.SegmentFile{old}}))
 		flip()
 		release()
 		check(t, <-mended)
@@ -252,14 +253,14 @@ func TestRepairsLeaveTheRoomThatWritesNeed(t *testing.T) {
 	t.Parallel()
 	for name, repair := range map[string]func(t *testing.T, s, peer *Store){
 		"the mend of a segment": func(t *testing.T, s, peer *Store) {
-			flipBit(t, s.fs, segmentPath(s), 0.5)
+			flipBit(t, s.versions.FS, segmentPath(s), 0.5)
 			scrubAll(t, s)
 			if err := mend(s, peer); !errors.Is(err, ErrFull) {
 				t.Errorf("the mend ended with %v", err)
 			}
 		},
 		"the mend of a table": func(t *testing.T, s, peer *Store) {
-			flipBit(t, s.fs, s.view.Load().Tables[0].disk.Path, 0.5)
+			flipBit(t, s.versions.FS, s.versions.Current().Tables[0].Disk.Path, 0.5)
 			scrubAll(t, s)
 			if err := mend(s, peer); !errors.Is(err, ErrFull) {
 				t.Errorf("the mend ended with %v", err)
@@ -280,11 +281,11 @@ func TestRepairsLeaveTheRoomThatWritesNeed(t *testing.T) {
 			}
 			check(t, s.Close())
 			s = openStore(t, Options{FS: d, Version3: never, Memory: 1 << 20})
-			d.leaveFree(s.budget.diskMargin() + 1<<20)
+			d.leaveFree(s.versions.Budget.DiskMargin() + 1<<20)
 			d.least = math.MaxInt64
 			repair(t, s, peer)
-			if least := d.leastFree(); least < s.budget.diskMargin() {
-				t.Errorf("%d bytes were left, and writes need %d", least, s.budget.diskMargin())
+			if least := d.leastFree(); least < s.versions.Budget.DiskMargin() {
+				t.Errorf("%d bytes were left, and writes need %d", least, s.versions.Budget.DiskMargin())
 			}
 		})
 	}

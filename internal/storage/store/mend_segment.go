@@ -9,9 +9,12 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/output"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A segmentMend copies what is readable of a segment or its front, and fills the rest from the peers.
@@ -28,10 +31,10 @@ import (
 // once the deletions that the peer has missed are taken out.
 type segmentMend struct {
 	*mender
-	file *segmentFile
+	file *version.SegmentFile
 	segment.Part
 	// replacers are the later segments whose replacements a purge takes out of the file.
-	replacers []*segmentFile
+	replacers []*version.SegmentFile
 }
 
 // An attempt is one try at writing the new segment.
@@ -43,16 +46,16 @@ type attempt struct {
 	// others, if set, is what to leave out of all that a peer has in a lost range.
 	others *others
 	// missed, if set, are deletions to take out of what a peer supplies, unless that peer has applied them.
-	missed *tombstoneFinder
+	missed *version.TombstoneFinder
 	// lossy leaves out what is lost everywhere.
 	lossy bool
 	// withheld, if set, is left out. So is what cannot be read, and no peer is asked.
-	withheld *patches
+	withheld *version.Patches
 
 	through  series.Cursor // the end of a front
-	out      *segmentWriter
+	out      *output.SegmentWriter
 	written  segment.Total
-	patches  patches // what it has not taken from the segment itself
+	patches  version.Patches // what it has not taken from the segment itself
 	cursor   *segment.Cursor
 	ahead    []segment.Gap // those that it has not passed
 	inGap    *supply       // for the first of them
@@ -61,12 +64,12 @@ type attempt struct {
 	later    replacerCursors
 	recovery *stubRecovery // of a dangling stub
 
-	tombstones *tombstoneFinder // the durable ones that hide some of the segment, if the attempt is trusting
-	matched    []*tombstone     // the current series
+	tombstones *version.TombstoneFinder // the durable ones that hide some of the segment, if the attempt is trusting
+	matched    []*version.Tombstone     // the current series
 }
 
 // mendPart writes a part of f anew.
-func (m *mender) mendPart(f *segmentFile, part segment.Part) error {
+func (m *mender) mendPart(f *version.SegmentFile, part segment.Part) error {
 	s, mend := m.store, &segmentMend{mender: m, file: f, Part: part}
 
 	// A write that finds its sample in the segment adds it nowhere else. So the entries that
@@ -108,17 +111,17 @@ func (m *segmentMend) trustingAttempt(lossy bool) *attempt {
 
 // match tries for an exact copy of the old segment, beginning with each peer in turn.
 func (m *segmentMend) match() error {
-	v, err := m.store.acquire()
+	v, err := m.store.versions.Acquire()
 	if err != nil {
 		return err
 	}
-	defer v.release()
+	defer v.Release()
 	// A peer at the same edit has no sample that is wrong. So without a sum, it is enough that none is missing.
 	terms := Want{AnyEdit: m.HasSum, LastEdit: m.store.LastEdit()}
 	if !m.HasSum && m.store.Applied() < v.Mended {
 		return ErrOutOfStep
 	}
-	missed, err := v.carriedOutIn(m.file)
+	missed, err := v.CarriedOutIn(m.file)
 	if err != nil {
 		return err
 	}
@@ -136,7 +139,7 @@ func (m *segmentMend) match() error {
 }
 
 // matchWithout tries for an exact copy from the first peer, less some deletions.
-func (m *segmentMend) matchWithout(missed *tombstoneFinder, terms Want, v *view) error {
+func (m *segmentMend) matchWithout(missed *version.TombstoneFinder, terms Want, v *version.View) error {
 	err := m.try(&attempt{terms: terms, missed: missed, others: m.storedByOthers(v)})
 	// After a replacement or a mend, the segment may share samples with the others.
 	if errors.Is(err, errIncomplete) && m.HasSum {
@@ -151,9 +154,9 @@ func (m *segmentMend) try(a *attempt) error {
 	record := f.Stub
 	if a.recovery = m.openRecovery(); a.recovery != nil {
 		defer a.recovery.release()
-		record = stub{}
+		record = version.Stub{}
 	}
-	var rest []*segmentFile
+	var rest []*version.SegmentFile
 	if m.Rest != nil {
 		linked, err := s.linkRest(f, *m.Rest)
 		if err != nil {
@@ -163,36 +166,36 @@ func (m *segmentMend) try(a *attempt) error {
 	}
 	outputs, exact, err := m.write(a)
 	if err != nil {
-		s.discardAll(filesOf(rest))
+		s.versions.DiscardAll(version.FilesOf(rest))
 		return err
 	}
 	added := slices.Concat(outputs, rest)
-	return s.commit(filesOf(added), nil, func(c *contents) {
+	return s.versions.Commit(version.FilesOf(added), nil, func(c *version.Contents) {
 		for _, out := range outputs {
 			out.Stub = record
 		}
 		for _, linked := range rest {
-			linked.follow(f)
+			linked.Follow(f)
 		}
 		if !exact {
-			c.noteMendAhead(f, outputs, a.patches, m.reach)
+			c.NoteMendAhead(f, outputs, a.patches, m.reach)
 		}
-		c.Segments = replaceFiles(c.Segments, []*segmentFile{f}, added)
+		c.Segments = version.ReplaceFiles(c.Segments, []*version.SegmentFile{f}, added)
 	})
 }
 
 // write returns the new segment, and whether it has exactly the samples of the part.
-func (m *segmentMend) write(a *attempt) (outputs []*segmentFile, exact bool, err error) {
+func (m *segmentMend) write(a *attempt) (outputs []*version.SegmentFile, exact bool, err error) {
 	s, f := m.store, m.file
-	a.segmentMend, a.cursor, a.ahead, m.reach = m, f.open().Cursor(0), m.Gaps, 0
+	a.segmentMend, a.cursor, a.ahead, m.reach = m, f.Open().Cursor(0), m.Gaps, 0
 	a.later = openReplacers(m.replacers)
 	if a.trusting {
-		a.tombstones = m.removals.tombstones.pick(func(t *tombstone) bool { return t.Index <= m.removals.index && t.hides(f) })
+		a.tombstones = m.removals.Tombstones.Pick(func(t *version.Tombstone) bool { return t.Index <= m.removals.Index && t.Hides(f) })
 	}
-	outputs, err = s.writeSegments(nil, func(w *segmentWriter) error {
-		a.out, w.pause = w, m.throttle.pause
-		tables := tableCursors(m.contents.Tables, nil, f.numbers(), nil)
-		err := s.rowsBetween(tables, f.Moved.End().Key, a.through.Key)(a.copySeries)
+	outputs, err = output.WriteSegments(s.versions, nil, func(w *output.SegmentWriter) error {
+		a.out, w.Pause = w, m.throttle.pause
+		tables := read.TableCursors(m.contents.Tables, nil, f.NumberRange(), nil)
+		err := read.RowsBetween(s.versions, tables, f.Moved.End().Key, a.through.Key)(a.copySeries)
 		exact = m.HasSum && a.written == m.Total
 		complete := exact || !m.HasSum && a.written.Samples == m.Total.Samples
 		if err == nil && !a.trusting && !complete {
@@ -211,12 +214,12 @@ func (m *segmentMend) write(a *attempt) (outputs []*segmentFile, exact bool, err
 }
 
 func (a *attempt) copySeries(row table.Row) error {
-	if !a.file.numbers().has(row.Number) {
+	if !a.file.NumberRange().Has(row.Number) {
 		return nil
 	}
 	a.cursor.Focus(row.Key, row.Number)
 	a.later.focus(row)
-	a.matched = a.tombstones.appendMatches(a.matched[:0], row.Key)
+	a.matched = a.tombstones.AppendMatches(a.matched[:0], row.Key)
 	end := a.file.Times.End
 	if bytes.Equal(row.Key, a.through.Key) {
 		end = a.through.Time
@@ -269,9 +272,9 @@ func (a *attempt) copyFragment(row table.Row, t int64) (end int64, _ error) {
 	if a.trusting && a.isRemoved(times) {
 		return times.End, nil
 	}
-	if a.withheld != nil && a.withheld.touch(row.Number, times) {
-		if !a.withheld.cover(row.Number, times) { // it was joined with a neighbour
-			a.patches.add(row.Number, times, 0)
+	if a.withheld != nil && a.withheld.Touch(row.Number, times) {
+		if !a.withheld.Cover(row.Number, times) { // it was joined with a neighbour
+			a.patches.Add(row.Number, times, 0)
 		}
 		return times.End, nil
 	}
@@ -284,7 +287,7 @@ func (a *attempt) copyFragment(row table.Row, t int64) (end int64, _ error) {
 		return times.End, a.recoverFragment(row, summary)
 	case isRemote && !a.later.mayTouch(times):
 		a.written.Add(summary)
-		return times.End, a.out.addRemote(row, piece.Remote{Summary: summary, Block: block})
+		return times.End, a.out.AddRemote(row, piece.Remote{Summary: summary, Block: block})
 	}
 	a.codec.Buffer, err = a.cursor.AppendEncoded(a.codec.Buffer[:0], &a.codec)
 	if errors.Is(err, ErrCorrupt) || a.later.mayTouch(times) {
@@ -313,8 +316,8 @@ func (a *attempt) fetchFragment(row table.Row, times piece.Range) (err error) {
 // isRemoved reports whether all that the current series has in times is deleted or has expired. A purge
 // waits for the mend. If that copied such samples, no deletion could make room for it on a full disk.
 func (a *attempt) isRemoved(times piece.Range) bool {
-	return times.End < a.removals.purged ||
-		slices.ContainsFunc(a.matched, func(t *tombstone) bool { return t.times.Hull(times) == t.times })
+	return times.End < a.removals.Purged ||
+		slices.ContainsFunc(a.matched, func(t *version.Tombstone) bool { return t.Times.Hull(times) == t.Times })
 }
 
 func (a *attempt) ask(after series.Cursor, through series.Key, times piece.Range) *supply {
@@ -333,7 +336,7 @@ func (a *attempt) fill(in *supply, row table.Row, times piece.Range) (err error)
 	if a.withheld == nil {
 		reach, err = a.take(in, row, times)
 	}
-	a.patches.add(row.Number, times, reach)
+	a.patches.Add(row.Number, times, reach)
 	return err
 }
 
@@ -346,7 +349,7 @@ func (a *attempt) take(in *supply, row table.Row, times piece.Range) (reach uint
 		record, err := in.peek()
 		reach = max(reach, in.reach)
 		if a.lossy && !in.salvaging && errors.Is(err, ErrLostEverywhere) {
-			a.store.opts.Log.Warn("samples are given up for good", "error", err)
+			a.store.versions.Log.Warn("samples are given up for good", "error", err)
 			in.giveUp()
 			continue
 		}
@@ -374,7 +377,7 @@ func (a *attempt) addSupplied(row table.Row, record stream.Record, times piece.R
 	if err != nil {
 		return err
 	}
-	samples = a.missed.withoutDeleted(row.Key, samples.Between(times.Start, times.End), reach)
+	samples = a.missed.WithoutDeleted(row.Key, samples.Between(times.Start, times.End), reach)
 	if a.others != nil && samples.Len() > 0 {
 		samples, err = a.others.leaveOut(row, samples)
 	}
@@ -389,5 +392,5 @@ func (a *attempt) add(row table.Row, summary chunk.Summary, encoded []byte) erro
 	if a.written.Add(summary); !a.trusting && a.written.Samples > a.Total.Samples {
 		return errIncomplete
 	}
-	return a.out.add(row, summary, encoded)
+	return a.out.Add(row, summary, encoded)
 }

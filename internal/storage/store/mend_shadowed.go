@@ -5,8 +5,10 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A replacement leaves no tombstone: until a purge, only its own sample hides the old one. If that is given
@@ -18,7 +20,7 @@ import (
 var errMendAgain = errors.New("the mend has to begin again")
 
 // unpurged returns a segment that has to be purged before the mend may trust a peer, or nil.
-func (m *segmentMend) unpurged() *segmentFile {
+func (m *segmentMend) unpurged() *version.SegmentFile {
 	if !m.acceptLoss && (m.hasLost == nil || !m.hasLost()) {
 		return nil
 	}
@@ -26,8 +28,8 @@ func (m *segmentMend) unpurged() *segmentFile {
 }
 
 // oldestShadowed returns a segment that the file shadows and that shadows no other, or nil.
-func (m *segmentMend) oldestShadowed() *segmentFile {
-	older := m.contents.shadowedBy(m.file)
+func (m *segmentMend) oldestShadowed() *version.SegmentFile {
+	older := m.contents.ShadowedBy(m.file)
 	if len(older) == 0 {
 		return nil
 	}
@@ -35,13 +37,13 @@ func (m *segmentMend) oldestShadowed() *segmentFile {
 }
 
 // purge rewrites a segment without the samples that are not known to be current, and mends it too. The claim includes it.
-func (m *mender) purge(f *segmentFile, lossy bool) error {
-	return m.ifRoom(f.handle, f.Size, func() error {
-		part, err := f.open().Part(f.Size, m.stopped)
+func (m *mender) purge(f *version.SegmentFile, lossy bool) error {
+	return m.ifRoom(f.Handle, f.Size, func() error {
+		part, err := f.Open().Part(f.Size, m.stopped)
 		if err != nil {
 			return err
 		}
-		mend := &segmentMend{mender: m, file: f, Part: part, replacers: m.contents.replacers(f)}
+		mend := &segmentMend{mender: m, file: f, Part: part, replacers: m.contents.Replacers(f)}
 		return mend.try(mend.trustingAttempt(lossy))
 	})
 }
@@ -58,10 +60,10 @@ func (m *segmentMend) replaced() uint64 {
 // replacerCursors are cursors of the segments that a purge takes into account.
 type replacerCursors []*segment.Cursor
 
-func openReplacers(replacers []*segmentFile) (r replacerCursors) {
-	pool := segment.NewPool(cursorBytes / 4)
+func openReplacers(replacers []*version.SegmentFile) (r replacerCursors) {
+	pool := segment.NewPool(read.CursorBytes / 4)
 	for _, f := range replacers {
-		r = append(r, pool.Cursor(f.open(), 0))
+		r = append(r, pool.Cursor(f.Open(), 0))
 	}
 	return r
 }

@@ -7,7 +7,9 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // The archive keeps a file only while some replica says that it reads it. An old disk, or an old attachment in the log,
@@ -21,7 +23,7 @@ type Dangling struct {
 	OpenLatest func(ctx context.Context, start int64) (_ DayFiles, release func(), _ error)
 }
 
-func (d *Dangling) has(f *segmentFile) bool {
+func (d *Dangling) has(f *version.SegmentFile) bool {
 	return d != nil && slices.Contains(d.Sources, f.Stub.Source)
 }
 
@@ -29,13 +31,13 @@ func (d *Dangling) has(f *segmentFile) bool {
 // not, keeps its rows.
 func (s *Store) SetDangling(ctx context.Context, d Dangling) error {
 	s.dangling.Store(&d)
-	isNew := func(f *segmentFile) bool { return d.has(f) && !f.damaged.Load() }
-	if !slices.ContainsFunc(s.view.Load().Segments, isNew) {
+	isNew := func(f *version.SegmentFile) bool { return d.has(f) && !f.Damaged.Load() }
+	if !slices.ContainsFunc(s.versions.Current().Segments, isNew) {
 		return nil
 	}
 	err := s.Flush(ctx) // a mend sees neither the stubs nor the late samples that are only in memory
-	for _, f := range filesOf(where(s.view.Load().contents.Segments, isNew)) {
-		s.reportDamage(f, disk.Corrupt(f.disk.Path, "it points at files that the archive does not have"))
+	for _, f := range version.FilesOf(version.Where(s.versions.Current().Contents.Segments, isNew)) {
+		s.versions.ReportDamage(f, disk.Corrupt(f.Disk.Path, "it points at files that the archive does not have"))
 	}
 	return err
 }
@@ -55,7 +57,7 @@ func (m *segmentMend) openRecovery() *stubRecovery {
 	if !dangling.has(m.file) {
 		return nil
 	}
-	r := &stubRecovery{release: func() {}, others: &others{mender: m.mender, reader: newReader(m.neighbours(m.contents), nil, 0)}}
+	r := &stubRecovery{release: func() {}, others: &others{mender: m.mender, reader: read.New(m.neighbours(m.contents), nil, 0)}}
 	if files, release, err := dangling.OpenLatest(m.ctx, chunk.WindowStart(m.file.Times.Start)); err == nil { // or the peers supply all
 		r.backup.DayFiles, r.release = files, release
 	}

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 var errIncomplete = errors.New("the peers hold other data than the file has lost")
@@ -18,8 +19,8 @@ var errIncomplete = errors.New("the peers hold other data than the file has lost
 //
 // A peer of the same generation has the same series. Any other has some too many or too few. Then the
 // table's own tree of IDs tells which belong to it, and its count whether those are all.
-func (m *mender) mendTable(f *tableFile) error {
-	return m.ifRoom(f.handle, f.Size, func() error {
+func (m *mender) mendTable(f *version.TableFile) error {
+	return m.ifRoom(f.Handle, f.Size, func() error {
 		err := m.fillTable(f)
 		if m.giveUpKeys && isFinalLoss(err) {
 			return m.salvageTable(f)
@@ -30,7 +31,7 @@ func (m *mender) mendTable(f *tableFile) error {
 
 // salvageTable rewrites f with the keys that can be had. The samples of the others can no longer be
 // found, and go when their segments are next rewritten.
-func (m *mender) salvageTable(f *tableFile) error {
+func (m *mender) salvageTable(f *version.TableFile) error {
 	s := m.store
 	if err := s.enter(m.ctx); err != nil {
 		return err
@@ -39,26 +40,26 @@ func (m *mender) salvageTable(f *tableFile) error {
 	rows := func(add func(table.Row) error) error {
 		var last series.Key
 		keep := func(row table.Row) error {
-			if last = append(last[:0], row.Key...); m.contents.Dropped.has(row.Number) {
+			if last = append(last[:0], row.Key...); m.contents.Dropped.Has(row.Number) {
 				return nil
 			}
 			return cmp.Or(add(row), m.stopped())
 		}
-		return f.open().Salvage(keep, func(gap table.Gap) error { return m.salvageRows(f, gap, &last, keep) })
+		return f.Open().Salvage(keep, func(gap table.Gap) error { return m.salvageRows(f, gap, &last, keep) })
 	}
-	err := s.replaceTables(m.contents, []*tableFile{f}, m.throttle, rows, func(c *contents) { c.Breaks++; c.KeyBreaks++ })
-	s.cache.drop(s.view.Load().generation(), f.numbers().all())
+	err := s.replaceTables(m.contents, []*version.TableFile{f}, m.throttle, rows, func(c *version.Contents) { c.Breaks++; c.KeyBreaks++ })
+	s.cache.drop(s.versions.Current().Generation(), f.NumberRange().All())
 	return err
 }
 
 // salvageRows visits the series of a gap that can be had. last is the key that has been visited last.
-func (m *mender) salvageRows(f *tableFile, gap table.Gap, last *series.Key, visit func(table.Row) error) error {
+func (m *mender) salvageRows(f *version.TableFile, gap table.Gap, last *series.Key, visit func(table.Row) error) error {
 	want := m.wantOf(f)
 	err := m.fillRows(f, gap, want, visit)
 	if !isFinalLoss(err) {
 		return err
 	}
-	m.store.opts.Log.Warn("series are given up for good, unless a replica that is behind has them", "error", err)
+	m.store.versions.Log.Warn("series are given up for good, unless a replica that is behind has them", "error", err)
 	want.Durable, want.Through = 0, gap.Before
 	for range m.peers {
 		m.peers, want.After = rotate(m.peers), series.After(bytes.Clone(*last), nil)
@@ -76,12 +77,12 @@ func isFinalLoss(err error) bool {
 	return lacking && !slices.ContainsFunc(loss.Answers, mayHave)
 }
 
-func (m *mender) wantOf(f *tableFile) Want {
+func (m *mender) wantOf(f *version.TableFile) Want {
 	state := &m.contents.State
 	return Want{FirstNumber: f.FirstNumber, LastNumber: f.LastNumber, Durable: state.Index, Generation: state.Generation}
 }
 
-func (m *mender) fillTable(f *tableFile) error {
+func (m *mender) fillTable(f *version.TableFile) error {
 	want := m.wantOf(f)
 	err := m.rewriteTable(f, want)
 	loss, lacking := errors.AsType[*LossError](err)
@@ -98,18 +99,18 @@ func (m *mender) fillTable(f *tableFile) error {
 	return fmt.Errorf("%w: %w", ErrOutOfStep, loss)
 }
 
-func (m *mender) rewriteTable(f *tableFile, want Want) error {
+func (m *mender) rewriteTable(f *version.TableFile, want Want) error {
 	dropped := m.contents.Dropped
-	missing := f.Len() - dropped.len() + dropped.without(dropped, f.numbers()).len()
-	return m.store.replaceTables(m.contents, []*tableFile{f}, m.throttle, func(add func(table.Row) error) error {
+	missing := f.Len() - dropped.Len() + dropped.Without(dropped, f.NumberRange()).Len()
+	return m.store.replaceTables(m.contents, []*version.TableFile{f}, m.throttle, func(add func(table.Row) error) error {
 		keep := func(row table.Row) error {
-			if dropped.has(row.Number) {
+			if dropped.Has(row.Number) {
 				return nil
 			}
 			missing--
 			return cmp.Or(add(row), m.stopped())
 		}
-		err := f.open().Salvage(keep, func(gap table.Gap) error { return m.fillRows(f, gap, want, keep) })
+		err := f.Open().Salvage(keep, func(gap table.Gap) error { return m.fillRows(f, gap, want, keep) })
 		if err == nil && missing != 0 {
 			return errIncomplete
 		}
@@ -118,7 +119,7 @@ func (m *mender) rewriteTable(f *tableFile, want Want) error {
 }
 
 // fillRows visits the series of a gap. What no peer supplies may still be in the table's own postings.
-func (m *mender) fillRows(f *tableFile, gap table.Gap, want Want, visit func(table.Row) error) error {
+func (m *mender) fillRows(f *version.TableFile, gap table.Gap, want Want, visit func(table.Row) error) error {
 	want.After, want.Through = series.After(bytes.Clone(gap.After), nil), gap.Before
 	err := m.fetchRows(f, want, visit)
 	loss, lacking := errors.AsType[*LossError](err)
@@ -126,27 +127,27 @@ func (m *mender) fillRows(f *tableFile, gap table.Gap, want Want, visit func(tab
 		return err
 	}
 	gap.After = loss.After.Key
-	if err := f.open().Rebuild(gap, m.store.hasher, m.pageBytes, visit); !errors.Is(err, ErrCorrupt) {
+	if err := f.Open().Rebuild(gap, m.store.versions.Hasher, m.pageBytes, visit); !errors.Is(err, ErrCorrupt) {
 		return err
 	}
 	return loss
 }
 
 // fetchRows visits the series of f that lie between want's bounds.
-func (m *mender) fetchRows(f *tableFile, want Want, visit func(table.Row) error) error {
-	in, own := m.supply(want), f.open().Finder()
+func (m *mender) fetchRows(f *version.TableFile, want Want, visit func(table.Row) error) error {
+	in, own := m.supply(want), f.Open().Finder()
 	for ; ; in.pop() {
 		record, err := in.peek()
 		if record == nil || bytes.Equal(record.Key(), want.Through) {
 			return err
 		}
 		row := table.Row{Key: record.Key(), Number: record.Summary().Sum}
-		if record.Kind() != stream.Digest || !f.numbers().has(row.Number) {
+		if record.Kind() != stream.Digest || !f.NumberRange().Has(row.Number) {
 			return fmt.Errorf("a peer supplied series %.200v, which the table did not hold", row.Key)
 		}
 		number := row.Number
 		if want.AnyEdit {
-			number, err = own.Number(m.store.hasher.ID(row.Key))
+			number, err = own.Number(m.store.versions.Hasher.ID(row.Key))
 		}
 		if err == nil && number == row.Number {
 			err = visit(row)

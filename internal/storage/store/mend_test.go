@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // threeReplicas returns stores with the same ten days of 40 series, each in one segment.
@@ -34,13 +35,13 @@ func threeReplicas(t *testing.T) (stores [3]*Store, m model) {
 	return stores, m
 }
 
-func segmentPath(s *Store) string { return s.view.Load().Segments[0].disk.Path }
+func segmentPath(s *Store) string { return s.versions.Current().Segments[0].Disk.Path }
 
 func TestReplicasThatAreAllDamagedMendOneAnother(t *testing.T) {
 	t.Parallel()
 	stores, m := threeReplicas(t)
 	for r, s := range stores {
-		flipBit(t, s.fs, segmentPath(s), 0.4+float64(r)*0.005) // in the chunks of one page
+		flipBit(t, s.versions.FS, segmentPath(s), 0.4+float64(r)*0.005) // in the chunks of one page
 		scrubAll(t, s)
 	}
 	for r, s := range stores {
@@ -68,10 +69,10 @@ func TestReplicasThatAreAllDamagedMendOneAnother(t *testing.T) {
 func TestLostFilesAreMendedAlsoInACopy(t *testing.T) {
 	t.Parallel()
 	stores, m := threeReplicas(t)
-	fs := stores[0].fs
+	fs := stores[0].versions.FS
 	check(t, stores[0].Close())
-	for f := range stores[0].view.Load().files {
-		check(t, fs.Remove(f.disk.Path))
+	for f := range stores[0].versions.Current().Files {
+		check(t, fs.Remove(f.Disk.Path))
 	}
 	lossy := openStore(t, Options{FS: fs})
 	snapshot := must(lossy.Snapshot())
@@ -98,14 +99,14 @@ func TestTheManifestSurvivesAFlippedBit(t *testing.T) {
 	flush(t, s)
 	for _, share := range []float64{0.25, 0.75} { // the scrub between them mends the first
 		check(t, s.Close())
-		flipBit(t, fs, s.path(manifestName), share)
+		flipBit(t, fs, s.versions.Path(version.ManifestName), share)
 		s = openStore(t, Options{FS: fs})
 		holds(t, s, m)
 		scrubAll(t, s)
 	}
-	sound := s.view.Load()
+	sound := s.versions.Current()
 	scrubAll(t, s)
-	if s.view.Load() != sound {
+	if s.versions.Current() != sound {
 		t.Error("a scrub has written a sound manifest again")
 	}
 }
@@ -113,7 +114,7 @@ func TestTheManifestSurvivesAFlippedBit(t *testing.T) {
 // damagedStores is threeReplicas, of which the first knows of a flipped bit.
 func damagedStores(t *testing.T, share float64) (s, peer, other *Store, m model) {
 	stores, m := threeReplicas(t)
-	flipBit(t, stores[0].fs, segmentPath(stores[0]), share)
+	flipBit(t, stores[0].versions.FS, segmentPath(stores[0]), share)
 	scrubAll(t, stores[0])
 	return stores[0], stores[1], stores[2], m
 }
@@ -134,7 +135,7 @@ func TestAMendFromAPeerThatIsAheadIsReadOnlyOnceItHasCaughtUp(t *testing.T) {
 	}
 	check(t, mend(s, peer))
 	check(t, s.Close())
-	s = openStore(t, Options{FS: s.fs})
+	s = openStore(t, Options{FS: s.versions.FS})
 
 	var pending verdict.Pending
 	pending.Note(s.Applied()+2, log[1])
@@ -189,7 +190,7 @@ func TestASecondMendKeepsWhatTheFirstHasBrought(t *testing.T) {
 	must(apply(s, cmd))
 	holds(t, s, m)
 
-	flipBit(t, s.fs, segmentPath(s), 0.4)
+	flipBit(t, s.versions.FS, segmentPath(s), 0.4)
 	scrubAll(t, s)
 	if mend(s, lagging) == nil {
 		t.Error("a peer that lacks a lost sample has mended the segment")
@@ -216,7 +217,7 @@ func TestAPeerThatIsBehindMendsOnlyWhatItHasExactly(t *testing.T) {
 			must(apply(s, deletion(s, c.deleted, epoch+minute, epoch+60*minute)))
 			m.remove(filterFor(c.deleted), epoch+minute, epoch+60*minute)
 			flush(t, s)
-			flipBit(t, s.fs, segmentPath(s), c.share)
+			flipBit(t, s.versions.FS, segmentPath(s), c.share)
 			scrubAll(t, s)
 			if err := mend(s, behind); (err == nil) != c.mends {
 				t.Fatalf("the mend ended with %v", err)
@@ -233,7 +234,7 @@ func TestAPeerThatIsBehindMendsOnlyWhatItHasExactly(t *testing.T) {
 		}
 		save(t, s, numbered(0), evenly(epoch+10*minute, minute, 1, 1))
 		flush(t, s)
-		flipBit(t, s.fs, segmentPath(s), 0)
+		flipBit(t, s.versions.FS, segmentPath(s), 0)
 		scrubAll(t, s)
 		if mend(s, behind) == nil {
 			t.Fatal("a peer that lacks a lost sample has mended the segment")
@@ -246,7 +247,7 @@ func TestAPeerThatHasAllOfASegmentMendsItThoughTheStoreHasGoneOn(t *testing.T) {
 	t.Parallel()
 	stores, m := threeReplicas(t)
 	s, peer, first := stores[0], stores[1], numbered(0)
-	flipBit(t, s.fs, segmentPath(s), 0)
+	flipBit(t, s.versions.FS, segmentPath(s), 0)
 	scrubAll(t, s)
 	replace := func(at int64, value float64) []byte {
 		m.set(first, at, value)
@@ -261,7 +262,7 @@ func TestAPeerThatHasAllOfASegmentMendsItThoughTheStoreHasGoneOn(t *testing.T) {
 	m.remove(filterFor(`{id="meter-0000000"}`), epoch+2*minute, epoch+20*minute)
 	flush(t, s)
 	check(t, s.Close())
-	s = openStore(t, Options{FS: s.fs, Version3: never})
+	s = openStore(t, Options{FS: s.versions.FS, Version3: never})
 	scrubAll(t, s)
 	if s.Stats().DamagedFiles != 1 || peer.Applied() >= s.Durable() {
 		t.Fatalf("%d files are damaged, and the peer is at %d of %d", s.Stats().DamagedFiles, peer.Applied(), s.Durable())
@@ -279,21 +280,21 @@ func TestAMendBringsNothingBackThatWasDeletedDuringAMerge(t *testing.T) {
 		saveMinute(t, peer, m, 0, 1, at)
 		flush(t, s)
 	}
-	before := must(s.acquire())
-	defer before.release()
+	before := must(s.versions.Acquire())
+	defer before.Release()
 	for _, store := range []*Store{s, peer} {
 		save(t, store, numbered(0), evenly(epoch+minute, 1, 1, 1))
 	}
 	cmd := deletion(s, "*", epoch+minute, epoch+minute)
 	must(apply(s, cmd))
 	flush(t, s)
-	began := newLayout(&before.contents, conditions{removals: before.removals(false)})
+	began := newLayout(&before.Contents, conditions{removals: before.Removals(false)})
 	check(t, s.run(began, fileJob{kind: merge, segments: before.Segments}))
-	if v := s.view.Load(); len(before.Segments) != 2 || len(v.Segments) != 1 || len(v.Tombstones) > 0 {
-		t.Fatalf("%d segments have become %+v", len(before.Segments), v.contents)
+	if v := s.versions.Current(); len(before.Segments) != 2 || len(v.Segments) != 1 || len(v.Tombstones) > 0 {
+		t.Fatalf("%d segments have become %+v", len(before.Segments), v.Contents)
 	}
 
-	flipBit(t, s.fs, segmentPath(s), 0)
+	flipBit(t, s.versions.FS, segmentPath(s), 0)
 	scrubAll(t, s)
 	if mend(s, peer) != nil {
 		must(apply(peer, cmd))
@@ -310,9 +311,9 @@ func TestTwoTablesThatHaveLostDifferentKeysMendEachOther(t *testing.T) {
 		s := newStore(t, Options{})
 		saveMinute(t, s, m, 0, 20_000, epoch)
 		flush(t, s)
-		f := s.view.Load().Tables[0]
-		flipBit(t, s.fs, f.disk.Path, 0.02+0.05*float64(r))
-		flipBit(t, s.fs, f.disk.Path, float64(f.Postings.Offset+8)/float64(f.Size)) // or it would need no peer
+		f := s.versions.Current().Tables[0]
+		flipBit(t, s.versions.FS, f.Disk.Path, 0.02+0.05*float64(r))
+		flipBit(t, s.versions.FS, f.Disk.Path, float64(f.Postings.Offset+8)/float64(f.Size)) // or it would need no peer
 		scrubAll(t, s)
 		if _, err := drain(s.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, everything)); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("a scan of replica %d gave %v", r, err)
@@ -337,7 +338,7 @@ func TestAMendWaitsForAHungPeerOnlyOnce(t *testing.T) {
 	t.Parallel()
 	s, peer, _, m := damagedStores(t, 0.1)
 	for _, share := range []float64{0.2, 0.3, 0.4} {
-		flipBit(t, s.fs, segmentPath(s), share)
+		flipBit(t, s.versions.FS, segmentPath(s), share)
 	}
 	hung := new(hungPeer)
 	check(t, mend(s, hung, peer))
@@ -359,9 +360,9 @@ func TestAFileThatCannotBeReadHoldsUpNoScrubOfTheOthers(t *testing.T) {
 	}))})
 	saveMinute(t, s, m, 0, 3, epoch)
 	flush(t, s)
-	files := slices.SortedFunc(s.view.Load().files, func(a, b file) int { return cmp.Compare(a.Number, b.Number) })
-	refused.Store(files[0].disk.Path)
-	flipBit(t, mem, files[1].disk.Path, 0.5)
+	files := slices.SortedFunc(s.versions.Current().Files, func(a, b version.File) int { return cmp.Compare(a.Number, b.Number) })
+	refused.Store(files[0].Disk.Path)
+	flipBit(t, mem, files[1].Disk.Path, 0.5)
 	for range 4 {
 		if finished, _ := s.Scrub(t.Context(), 1<<20); finished {
 			t.Error("a pass that left a file out counts as finished")

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // UndoMendsAhead is for a store that will never get the entries after last, which it need not have applied yet.
@@ -19,17 +20,17 @@ func (s *Store) UndoMendsAhead(ctx context.Context, last uint64) error {
 		return err
 	}
 	defer s.jobs.unclaim(all, true)
-	u := undoing{last: last, own: make(map[int64][]*segmentFile)}
-	u.mender = &mender{store: s, ctx: ctx, contents: &all.contents, removals: all.removals, throttle: s.newThrottle(repair)}
+	u := undoing{last: last, own: make(map[int64][]*version.SegmentFile)}
+	u.mender = &mender{store: s, ctx: ctx, contents: &all.Contents, removals: all.removals, throttle: s.newThrottle(repair)}
 	if err := u.prepare(); err != nil {
-		s.discardAll(filesOf(u.written))
-		return s.notice(err)
+		s.versions.DiscardAll(version.FilesOf(u.written))
+		return s.versions.Notice(err)
 	}
-	if err := s.commit(filesOf(slices.Concat(u.written, u.lost)), nil, u.change); err != nil {
+	if err := s.versions.Commit(version.FilesOf(slices.Concat(u.written, u.lost)), nil, u.change); err != nil {
 		return err
 	}
 	for _, f := range u.lost {
-		s.announceDamage(disk.Corrupt(f.disk.Path, "it stands for samples that were mended with entries which are given up"))
+		s.versions.AnnounceDamage(disk.Corrupt(f.Disk.Path, "it stands for samples that were mended with entries which are given up"))
 	}
 	return nil
 }
@@ -39,17 +40,17 @@ type undoing struct {
 	*mender
 	last uint64
 	// own has, by the number of each mended segment, the new ones with what the store could read itself. written lists them all.
-	own     map[int64][]*segmentFile
-	written []*segmentFile
+	own     map[int64][]*version.SegmentFile
+	written []*version.SegmentFile
 	// lost stand for the rest.
-	lost []*segmentFile
+	lost []*version.SegmentFile
 }
 
 func (u *undoing) prepare() error {
-	undone := where(u.contents.ProvisionalMends, func(p *provisionalMend) bool { return p.Until > u.last })
-	supplied := make(map[int64]patches) // by MendOf
+	undone := version.Where(u.contents.ProvisionalMends, func(p *version.ProvisionalMend) bool { return p.Until > u.last })
+	supplied := make(map[int64]version.Patches) // by MendOf
 	for _, p := range undone {
-		supplied[p.Damaged.MendOf] = append(supplied[p.Damaged.MendOf], p.Patches.beyond(u.last)...)
+		supplied[p.Damaged.MendOf] = append(supplied[p.Damaged.MendOf], p.Patches.Beyond(u.last)...)
 	}
 	for _, f := range u.contents.Segments {
 		if f.Provisional <= u.last || f.MendOf == 0 {
@@ -61,7 +62,7 @@ func (u *undoing) prepare() error {
 	}
 	for _, p := range undone {
 		if p.Damaged.MendOf > 0 {
-			u.losePatches(p.Damaged, p.Patches.beyond(u.last))
+			u.losePatches(p.Damaged, p.Patches.Beyond(u.last))
 		} else if p.Damaged.Provisional <= u.last {
 			u.lose(p.Damaged)
 		}
@@ -70,8 +71,8 @@ func (u *undoing) prepare() error {
 }
 
 // separate writes f anew without what was supplied, and without what has been damaged since.
-func (u *undoing) separate(f *segmentFile, supplied patches) error {
-	part, err := f.open().Part(f.Size, u.stopped)
+func (u *undoing) separate(f *version.SegmentFile, supplied version.Patches) error {
+	part, err := f.Open().Part(f.Size, u.stopped)
 	if err != nil {
 		return err
 	}
@@ -84,29 +85,29 @@ func (u *undoing) separate(f *segmentFile, supplied patches) error {
 		out.Provisional, out.Stub = u.last, f.Stub
 	}
 	u.own[f.Number], u.written = outputs, append(u.written, outputs...)
-	u.losePatches(u.contents.recordOf(f), a.patches)
+	u.losePatches(u.contents.RecordOf(f), a.patches)
 	return nil
 }
 
-func (u *undoing) losePatches(of segmentFile, lost patches) {
+func (u *undoing) losePatches(of version.SegmentFile, lost version.Patches) {
 	for _, p := range lost {
 		of.Times, of.FirstNumber, of.LastNumber = p.Times, p.Series.Minimum(), p.Series.Maximum()
 		u.lose(of)
 	}
 }
 
-func (u *undoing) lose(f segmentFile) {
+func (u *undoing) lose(f version.SegmentFile) {
 	// It comes last in the order of the segments, so only a peer with all entries so far may supply it.
-	f.record, f.Since = record{Number: u.store.lastFile.Add(1), Suspect: true}, u.store.Applied()
+	f.Record, f.Since = version.Record{Number: u.store.versions.NextFileNumber(), Suspect: true}, u.store.Applied()
 	f.Deleted, f.Replaced = u.contents.State.Index, u.contents.State.Index
 	f.Provisional = min(f.Provisional, u.last)
 	u.lost = append(u.lost, &f)
 }
 
-func (u *undoing) change(c *contents) {
+func (u *undoing) change(c *version.Contents) {
 	c.Mended = min(c.Mended, u.last)
-	c.ProvisionalMends = where(c.ProvisionalMends, func(p *provisionalMend) bool { return p.Until <= u.last })
-	var kept []*segmentFile
+	c.ProvisionalMends = version.Where(c.ProvisionalMends, func(p *version.ProvisionalMend) bool { return p.Until <= u.last })
+	var kept []*version.SegmentFile
 	for _, f := range c.Segments {
 		if f.Provisional <= u.last {
 			kept = append(kept, u.doubted(f))
@@ -115,16 +116,16 @@ func (u *undoing) change(c *contents) {
 		}
 	}
 	for _, f := range u.lost {
-		f.damaged.Store(true) // before a job can take it
+		f.Damaged.Store(true) // before a job can take it
 	}
 	c.Segments = slices.Concat(kept, u.lost)
 }
 
 // doubted returns f as not yet purged of the values that the lost segments replace.
 // A purge since the mend has gone by the peer's samples, which may have lacked one.
-func (u *undoing) doubted(f *segmentFile) *segmentFile {
+func (u *undoing) doubted(f *version.SegmentFile) *version.SegmentFile {
 	for _, lost := range u.lost {
-		if f.Replaced >= lost.LastReplacement && lost.Times.Overlaps(f.Times) && lost.meet(f.Times) {
+		if f.Replaced >= lost.LastReplacement && lost.Times.Overlaps(f.Times) && lost.Meet(f.Times) {
 			f = new(*f)
 			f.Replaced = lost.LastReplacement - 1
 		}

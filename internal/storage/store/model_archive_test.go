@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // TestModelWithAnArchive mixes a history with backups, of which either replica archives any at any time, and attaches some.
@@ -90,7 +91,7 @@ func (a *modelArchive) attach(r *replica, b modelBackup) {
 // checkAttachment fails if an admitted entry attaches a day to a series that has a sample in it.
 func (h *history) checkAttachment(e entry) {
 	for _, item := range e.items {
-		times := wholeDays(piece.Range{Start: item.samples.Times[0], End: item.samples.Times[0]})
+		times := version.WholeDays(piece.Range{Start: item.samples.Times[0], End: item.samples.Times[0]})
 		if command.KindOf(e.command) == command.Attach && h.model.between(string(item.key), times.Start, times.End).Len() > 0 {
 			h.t.Fatalf("entry %d attaches a day of %v that is not empty", len(h.log), item.key)
 		}

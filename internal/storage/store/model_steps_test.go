@@ -115,9 +115,9 @@ func (h *history) dailyJobs() (jobs []daily.Job) {
 // damageExcerpt flips a bit, which nobody may notice but for the scrub or a scan.
 func (h *history) damageExcerpt(r *replica) {
 	synctest.Wait()
-	if all := r.view.Load().Excerpts; len(all) > 0 {
-		for _, f := range pick(h, all...).files() {
-			flipBit(h.t, r.mem, f.disk.Path, h.rand.Float64())
+	if all := r.versions.Current().Excerpts; len(all) > 0 {
+		for _, f := range pick(h, all...).Files() {
+			flipBit(h.t, r.mem, f.Disk.Path, h.rand.Float64())
 		}
 	}
 }
@@ -213,12 +213,12 @@ func (h *history) damage(r *replica) {
 	h.catchUp(r)
 	h.retry(r, func() error { return r.Flush(context.Background()) })
 	synctest.Wait()
-	files := slices.Collect(r.view.Load().files)
+	files := slices.Collect(r.versions.Current().Files)
 	if len(files) == 0 {
 		return
 	}
 	damaged := pick(h, files...)
-	flipBit(h.t, r.mem, damaged.disk.Path, h.rand.Float64())
+	flipBit(h.t, r.mem, damaged.Disk.Path, h.rand.Float64())
 	scrubAll(h.t, r.Store)
 	if n := r.Stats().DamagedFiles; n != 1 {
 		h.t.Fatalf("the scrub found %d damaged files", n)
@@ -226,8 +226,8 @@ func (h *history) damage(r *replica) {
 	peer := h.peer(r)
 	h.catchUp(peer)
 	r.inexact = max(r.inexact, uint64(len(h.log)))
-	for _, f := range r.view.Load().Segments {
-		for f.handle == damaged.handle && h.laggard.Applied() < max(f.Since, f.Deleted, f.Replaced) {
+	for _, f := range r.versions.Current().Segments {
+		for f.Handle == damaged.Handle && h.laggard.Applied() < max(f.Since, f.Deleted, f.Replaced) {
 			must(apply(h.laggard, h.log[h.laggard.Applied()].command))
 		}
 	}

@@ -366,15 +366,15 @@ func (h *history) finish() {
 		time.Sleep(20 * time.Minute)
 		holds(h.t, r.Store, h.model)
 		synctest.Wait() // that scan may have met a damaged excerpt
-		v := r.view.Load()
-		if r.Durable() != r.Applied() || len(v.Tombstones) > 0 || v.Dropped.len() > 0 || r.SweepDue() {
-			h.t.Fatalf("replica %d has work left at index %d: %+v", i, r.Applied(), v.contents)
+		v := r.versions.Current()
+		if r.Durable() != r.Applied() || len(v.Tombstones) > 0 || v.Dropped.Len() > 0 || r.SweepDue() {
+			h.t.Fatalf("replica %d has work left at index %d: %+v", i, r.Applied(), v.Contents)
 		}
-		if r.ExcerptsDue() > 0 && len(planExcerpts(&v.contents, v.subjects, time.Now().Add(-tickInterval)).due) == 0 {
+		if r.ExcerptsDue() > 0 && len(planExcerpts(&v.Contents, v.Subjects, time.Now().Add(-tickInterval)).due) == 0 {
 			time.Sleep(tickInterval + time.Second) // the clock has made them due since the last tick
-			v = r.view.Load()
+			v = r.versions.Current()
 		}
-		if paths, _, _ := r.list(); r.ExcerptsDue() > 0 || !h.failing && len(paths) != len(slices.Collect(v.filesAndExcerpts)) {
+		if paths, _, _ := r.versions.List(); r.ExcerptsDue() > 0 || !h.failing && len(paths) != len(slices.Collect(v.FilesAndExcerpts)) {
 			h.t.Fatalf("replica %d lacks %d excerpts, and has the files %q", i, r.ExcerptsDue(), paths)
 		}
 		var samples int64

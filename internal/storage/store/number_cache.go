@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/huge"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A numberCache remembers the numbers of series by their IDs. It is a hash table with linear probing, whose slots
@@ -177,11 +178,11 @@ func (c *numberCache) grow(size int) {
 }
 
 // drop starts a generation without some series.
-func (c *numberCache) drop(generation uint64, dropped numberSet) {
+func (c *numberCache) drop(generation uint64, dropped version.NumberSet) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.generation = generation
-	c.deleteFunc(dropped.has)
+	c.deleteFunc(dropped.Has)
 }
 
 // forget frees the places of some series that still exist.

@@ -6,19 +6,20 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // findNumbers sets numbers to those of the series with the given IDs, or to 0 for a new one.
-func (s *Store) findNumbers(v *view, ids []series.ID, numbers []uint64) error {
+func (s *Store) findNumbers(v *version.View, ids []series.ID, numbers []uint64) error {
 	missed := s.cache.get(ids, numbers)
 	if len(missed) == 0 {
 		return nil
 	}
 	// A series that was dropped and has come back is in two parts of the table, so the newest is asked first.
-	for _, m := range slices.Backward(slices.Collect(v.memtables)) {
+	for _, m := range slices.Backward(slices.Collect(v.Memtables)) {
 		for _, i := range missed {
 			if numbers[i] == 0 {
-				numbers[i] = m.series.Number(ids[i])
+				numbers[i] = m.Series.Number(ids[i])
 			}
 		}
 	}
@@ -36,7 +37,7 @@ func (s *Store) findNumbers(v *view, ids []series.ID, numbers []uint64) error {
 		}
 		// In the file's order, each page is read once.
 		slices.SortFunc(wanted, func(a, b int) int { return cmp.Compare(ids[a].Hi, ids[b].Hi) })
-		finder := f.open().Finder()
+		finder := f.Open().Finder()
 		for _, i := range wanted {
 			numbers[i], err = finder.Number(ids[i])
 			if err != nil {
@@ -45,26 +46,26 @@ func (s *Store) findNumbers(v *view, ids []series.ID, numbers []uint64) error {
 		}
 	}
 	for _, i := range missed {
-		if v.isDropped(numbers[i]) {
+		if v.IsDropped(numbers[i]) {
 			numbers[i] = 0
 		}
 	}
-	s.cache.put(v.generation(), ids, numbers, missed, s.budget.cache())
+	s.cache.put(v.Generation(), ids, numbers, missed, s.versions.Budget.Cache())
 	return nil
 }
 
 // filterOf returns a table's filter if there is room for it, and otherwise the empty one.
-func (s *Store) filterOf(v *view, f *tableFile) (table.Filter, error) {
-	if filter := f.filter.Load(); filter != nil {
+func (s *Store) filterOf(v *version.View, f *version.TableFile) (table.Filter, error) {
+	if filter := f.LoadedFilter.Load(); filter != nil {
 		return *filter, nil
 	}
-	if f.damaged.Load() || v.filterBytes()+int64(f.Filter.Size) > s.budget.filters() {
+	if f.Damaged.Load() || v.FilterBytes()+int64(f.Filter.Size) > s.versions.Budget.Filters() {
 		return nil, nil
 	}
-	filter, err := f.open().ReadFilter()
+	filter, err := f.Open().ReadFilter()
 	if err != nil {
 		return nil, err
 	}
-	f.filter.Store(&filter)
+	f.LoadedFilter.Store(&filter)
 	return filter, nil
 }

@@ -2,14 +2,14 @@ package store
 
 // Peek reads a byte of one file, as the scrub would. It hangs if the disk does. Errors are left to the scrub.
 func (s *Store) Peek() {
-	v, err := s.acquire()
+	v, err := s.versions.Acquire()
 	if err != nil {
 		return
 	}
-	defer v.release()
-	for f := range v.files {
-		if f.extent.Size > 0 {
-			_, _ = f.sequential().Fetch(nil, 0, 1)
+	defer v.Release()
+	for f := range v.Files {
+		if f.Extent.Size > 0 {
+			_, _ = f.Sequential().Fetch(nil, 0, 1)
 			return
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // MaxCommandBytes is the size of the largest command, but for what a verdict may add.
@@ -63,9 +64,9 @@ func (s *Store) judgeOnce(pending *verdict.Pending, items []byte, replace bool, 
 	judged := pending.Open(s.Applied) // before the view, which then has all of that
 	p := preparations.Get().(*preparation)
 	defer p.recycle()
-	v, err := s.acquire()
+	v, err := s.versions.Acquire()
 	if err == nil {
-		defer v.release()
+		defer v.Release()
 		unknown, err = s.prepare(v, p, items, replace)
 	}
 	if err == nil && len(unknown) == 0 {
@@ -81,11 +82,11 @@ func (s *Store) judgeOnce(pending *verdict.Pending, items []byte, replace bool, 
 
 // Prepare turns a batch into a command that Apply compares, as release fd531f7c does. It is for a store without a log.
 func (s *Store) Prepare(items []byte, replace bool) (cmd []byte, unknown []int, err error) {
-	v, err := s.acquire()
+	v, err := s.versions.Acquire()
 	if err != nil {
 		return nil, nil, err
 	}
-	defer v.release()
+	defer v.Release()
 	p := preparations.Get().(*preparation)
 	defer p.recycle()
 	if unknown, err = s.prepare(v, p, items, replace); err != nil || len(unknown) > 0 {
@@ -95,7 +96,7 @@ func (s *Store) Prepare(items []byte, replace bool) (cmd []byte, unknown []int, 
 }
 
 // prepare sets p.command, unless it lacks keys.
-func (s *Store) prepare(v *view, p *preparation, items []byte, replace bool) (unknown []int, err error) {
+func (s *Store) prepare(v *version.View, p *preparation, items []byte, replace bool) (unknown []int, err error) {
 	if len(items) > batch.MaxBytes {
 		return nil, fault.New(fault.BadRequest, "a batch has %d bytes; the limit is %d", len(items), batch.MaxBytes)
 	}
@@ -103,7 +104,7 @@ func (s *Store) prepare(v *view, p *preparation, items []byte, replace bool) (un
 		return nil, err
 	}
 	if err := s.findNumbers(v, p.ids, p.numbers); err != nil {
-		return nil, s.notice(err)
+		return nil, s.versions.Notice(err)
 	}
 	if slices.Contains(p.numbers, 0) {
 		unknown, err = s.collectKeys(v, p, items)
@@ -115,7 +116,7 @@ func (s *Store) prepare(v *view, p *preparation, items []byte, replace bool) (un
 	if replace {
 		kind = command.Replace
 	}
-	return nil, p.encode(kind, v.generation(), items)
+	return nil, p.encode(kind, v.Generation(), items)
 }
 
 func (p *preparation) recycle() {
@@ -139,7 +140,7 @@ func (p *preparation) readIDs(items []byte) error {
 }
 
 // collectKeys takes the keys of the new series from the batch, and returns the items that lack one.
-func (s *Store) collectKeys(v *view, p *preparation, items []byte) (unknown []int, _ error) {
+func (s *Store) collectKeys(v *version.View, p *preparation, items []byte) (unknown []int, _ error) {
 	for i, number := range p.numbers {
 		if number != 0 {
 			continue
@@ -159,7 +160,7 @@ func (s *Store) collectKeys(v *view, p *preparation, items []byte) (unknown []in
 		p.keys = append(p.keys, item.Key)
 	}
 	// The margin is for the commands that are in the log and not yet applied.
-	if _, next := v.active.series.Numbers(); next > segment.MaxNumber-1<<32 {
+	if _, next := v.Active.Series.Numbers(); next > segment.MaxNumber-1<<32 {
 		return nil, fault.New(fault.BadRequest, "the shard has had %d series, which is its limit", next)
 	}
 	return unknown, nil
@@ -173,8 +174,8 @@ func (s *Store) checkKey(item batch.Item) error {
 	case item.Key.Generated():
 		return fault.New(fault.BadRequest, "series %.200q is generated, and cannot be written", item.Key.String())
 	case !s.holds(item.Key):
-		return fault.New(fault.BadRequest, "series %.200q does not belong to shard %d", item.Key.String(), s.id.Shard)
-	case s.hasher.ID(item.Key) != item.ID:
+		return fault.New(fault.BadRequest, "series %.200q does not belong to shard %d", item.Key.String(), s.versions.ID.Shard)
+	case s.versions.Hasher.ID(item.Key) != item.ID:
 		return fault.New(fault.BadRequest, "series %.200q came with the ID of another", item.Key.String())
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // presence says on which days a series may have samples, in those segments that it has listed. A backfill in
@@ -11,9 +12,9 @@ import (
 //
 // It takes a bit for each series on each day, and forgets all when the store is idle. It is a part of a sealedIndex.
 type presence struct {
-	days  map[uint64][]uint64 // by dayNumber, a bit for each number
+	days  map[uint64][]uint64 // by DayNumber, a bit for each number
 	bytes atomic.Int64
-	// round is what a segment's listedIn must be for it to count.
+	// round is what a segment's ListedIn must be for it to count.
 	round uint64
 }
 
@@ -26,14 +27,16 @@ func (p *presence) reset() {
 	p.round++
 }
 
-func (p *presence) lists(f *segmentFile) bool { return p.days != nil && f.listedIn.Load() == p.round }
+func (p *presence) lists(f *version.SegmentFile) bool {
+	return p.days != nil && f.ListedIn.Load() == p.round
+}
 
 // isEmpty reports whether span lies in one day, on which no listed segment has a sample of the series.
 func (p *presence) isEmpty(number uint64, span piece.Range) bool {
-	if p.days == nil || dayNumber(span.Start) != dayNumber(span.End) {
+	if p.days == nil || version.DayNumber(span.Start) != version.DayNumber(span.End) {
 		return false
 	}
-	bits := p.days[dayNumber(span.Start)]
+	bits := p.days[version.DayNumber(span.Start)]
 	return number/64 >= uint64(len(bits)) || bits[number/64]>>(number%64)&1 == 0
 }
 
@@ -48,7 +51,7 @@ func (p *presence) begin() uint64 {
 
 // add notes a fragment of a segment whose numbers end with last, unless p would then hold more than maxBytes.
 func (p *presence) add(number uint64, t int64, last uint64, maxBytes int64) (fits bool) {
-	bits := p.days[dayNumber(t)]
+	bits := p.days[version.DayNumber(t)]
 	if words := int(last/64 + 1); len(bits) < words {
 		growth := int64(8 * (words - len(bits)))
 		if bits == nil {
@@ -59,7 +62,7 @@ func (p *presence) add(number uint64, t int64, last uint64, maxBytes int64) (fit
 		}
 		grown := make([]uint64, words)
 		copy(grown, bits)
-		bits, p.days[dayNumber(t)] = grown, grown
+		bits, p.days[version.DayNumber(t)] = grown, grown
 		p.bytes.Add(growth)
 	}
 	bits[number/64] |= 1 << (number % 64)
@@ -67,10 +70,10 @@ func (p *presence) add(number uint64, t int64, last uint64, maxBytes int64) (fit
 }
 
 // listedTogether returns the round in which all inputs were listed, which then holds for what they are merged into.
-func listedTogether(inputs []*segmentFile) uint64 {
-	round := inputs[0].listedIn.Load()
+func listedTogether(inputs []*version.SegmentFile) uint64 {
+	round := inputs[0].ListedIn.Load()
 	for _, f := range inputs {
-		round = min(round, f.listedIn.Load())
+		round = min(round, f.ListedIn.Load())
 	}
 	return round
 }

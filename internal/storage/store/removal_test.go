@@ -204,7 +204,7 @@ func TestADeletionThatTakesTheIndexOfALostOneDeletes(t *testing.T) {
 		saveMinute(t, s, model{}, 0, 1000, epoch+minute) // more than fits in a block that the reserve may leave free
 		must(apply(s, deletion(s, "nothing", epoch, epoch+day-1)))
 		synctest.Wait()
-		if marked := s.view.Load().Segments[0].Deleted; marked <= s.Durable() {
+		if marked := s.versions.Current().Segments[0].Deleted; marked <= s.Durable() {
 			t.Fatalf("the segment is purged up to %d, and %d is durable", marked, s.Durable())
 		}
 		_ = s.Close() // it cannot seal

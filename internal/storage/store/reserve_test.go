@@ -14,6 +14,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A store that was copied from a snapshot has none. It must not take that room later, when it has promised it to writes.
@@ -22,7 +23,7 @@ func TestAStoreThatOpensWithoutItsReserveMakesOneAtOnce(t *testing.T) {
 	s := newStore(t, opts)
 	save(t, s, numbered(0), evenly(0, 1000, 10, 1))
 	flush(t, s)
-	reserve := s.path(reserveName)
+	reserve := s.versions.Path(version.ReserveName)
 	check(t, s.Close())
 	check(t, opts.FS.Remove(reserve))
 
@@ -47,17 +48,17 @@ func TestTheReserveIsLentOnlyToTheManifest(t *testing.T) {
 	}
 
 	d.leaveFree(0)
-	check(t, s.reserve.lend(func() error {
+	check(t, s.versions.Reserve.Lend(func() error {
 		beside(func() { _ = s.Flush(t.Context()) })
 		return nil
 	}))
-	if others.Wait(); s.Durable() == s.Applied() || s.reserve.held() != reserveBytes {
-		t.Fatalf("a seal has left %d bytes of the reserve", s.reserve.held())
+	if others.Wait(); s.Durable() == s.Applied() || s.versions.Reserve.Held() != version.ReserveBytes {
+		t.Fatalf("a seal has left %d bytes of the reserve", s.versions.Reserve.Held())
 	}
 
-	check(t, s.reserve.lend(func() error {
+	check(t, s.versions.Reserve.Lend(func() error {
 		d.leaveFree(0) // as while the manifest is there twice
-		defer d.leaveFree(reserveBytes)
+		defer d.leaveFree(version.ReserveBytes)
 		beside(func() {
 			if _, err := s.PrepareDeletion(large, 0, 1); err != nil {
 				t.Errorf("a deletion got %v", err)
@@ -83,8 +84,8 @@ func TestDeletionsFreeADiskWhoseFreeSpaceAnotherProgramKeepsTaking(t *testing.T)
 		for i := range int64(days - 1) {
 			must(apply(s, deletion(s, "*", epoch, epoch+(i+1)*day-1)))
 			m.remove(filterFor("*"), epoch, epoch+(i+1)*day-1)
-			if synctest.Wait(); len(s.view.Load().Segments) != int(days-1-i) {
-				t.Fatalf("%d segments are left after deletion %d", len(s.view.Load().Segments), i+1)
+			if synctest.Wait(); len(s.versions.Current().Segments) != int(days-1-i) {
+				t.Fatalf("%d segments are left after deletion %d", len(s.versions.Current().Segments), i+1)
 			}
 			check(t, s.Close())
 			s = openStore(t, Options{FS: d})
@@ -94,8 +95,8 @@ func TestDeletionsFreeADiskWhoseFreeSpaceAnotherProgramKeepsTaking(t *testing.T)
 		d.setGreedy(false)
 		d.leaveFree(1 << 30)
 		saveOne(m, epoch, 1, false, s)
-		if flush(t, s); s.reserve.held() != reserveBytes {
-			t.Errorf("with room, the reserve has %d bytes", s.reserve.held())
+		if flush(t, s); s.versions.Reserve.Held() != version.ReserveBytes {
+			t.Errorf("with room, the reserve has %d bytes", s.versions.Reserve.Held())
 		}
 	})
 }
@@ -106,18 +107,18 @@ func TestACrashInAnySwapLeavesAManifest(t *testing.T) {
 	for failing, operations := 0, 1; failing < operations; failing++ {
 		mem := vfs.NewCrashableMem()
 		check(t, Format(mem, testDir, testID))
-		newReserve(folder{mem, testDir}).fill()
+		version.NewReserve(version.Folder{FS: mem, Dir: testDir}).Fill()
 		var saved uint64
 		crash := func(torn string) {
 			for _, percent := range []int{0, 100} {
-				left := folder{mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(1, 1))}), testDir}
-				if m, err := left.loadManifest(); err != nil || m.State.Index < saved {
+				left := version.Folder{FS: mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(1, 1))}), Dir: testDir}
+				if m, err := left.LoadManifest(); err != nil || m.State.Index < saved {
 					t.Fatalf("with operation %d failed and %q torn, a crash loses manifest %d: %v", failing, torn, saved, err)
 				}
 			}
 		}
 		operations = 0
-		r := newReserve(folder{errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		r := version.NewReserve(version.Folder{FS: errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileWriteAt {
 				check(t, disk.Overwrite(mem, op.Path, make([]byte, must(mem.Stat(op.Path)).Size())))
 				crash(op.Path)
@@ -126,9 +127,9 @@ func TestACrashInAnySwapLeavesAManifest(t *testing.T) {
 				return syscall.EIO
 			}
 			return nil
-		})), testDir})
+		})), Dir: testDir})
 		for index := uint64(1); index <= 5; index++ {
-			if r.swapIn(must((&manifest{testID, contents{Version: 3, State: state{Index: index}}}).encode())) == nil {
+			if r.SwapIn(must((&version.Manifest{Identity: testID, Contents: version.Contents{Version: 3, State: version.State{Index: index}}}).Encode())) == nil {
 				saved = index
 			}
 			crash("")

@@ -3,14 +3,14 @@ package store
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
-	"kestrelgrid.example/sluice/internal/storage/store/segment"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // Where no store can read all of a range, a salvage keeps each sample that any of the three knows to be current:
@@ -21,19 +21,19 @@ import (
 
 // salvagePieces is supplyPieces for the samples that the store knows to be current. It may find none in millions
 // of series, so each counts as a record, and a Digest may say how far it has come.
-func (s *Store) salvagePieces(ctx context.Context, v *view, w *Want, bytes int) (records stream.Record, _ error) {
-	if v.backlog > 0 {
+func (s *Store) salvagePieces(ctx context.Context, v *version.View, w *Want, bytes int) (records stream.Record, _ error) {
+	if v.Backlog > 0 {
 		return nil, ErrOutOfStep
 	}
 	span := w.span(v)
-	r, passed := newViewReader(v, span), 0
-	r.salvager = newSalvager(s, r)
-	err := s.visitRows(ctx, v, w, r.numbers, func(row table.Row) (bool, error) {
+	r, passed := read.OfView(v, span), 0
+	r.Salvager = read.NewSalvager(s.versions, r)
+	err := s.visitRows(ctx, v, w, r.Numbers, func(row table.Row) (bool, error) {
 		from := w.startOf(row.Key, span)
-		if err := r.salvager.findLosses(row, piece.Range{Start: from, End: span.End}); err != nil {
+		if err := r.Salvager.FindLosses(row, piece.Range{Start: from, End: span.End}); err != nil {
 			return false, err
 		}
-		r.focus(row.Key, row.Number, span)
+		r.Focus(row.Key, row.Number, span)
 		for from <= span.End {
 			p, err := r.Piece(from, span.End, piece.Joined)
 			if err != nil {
@@ -57,80 +57,6 @@ func (s *Store) salvagePieces(ctx context.Context, v *view, w *Want, bytes int) 
 
 func appendPassed(records []byte, position series.Cursor) []byte {
 	return stream.AppendDigest(records, position.Key, chunk.Summary{MinTime: position.Time, MaxTime: position.Time})
-}
-
-// A salvager has a reader pass over what is lost, and over what a lost sample may have replaced.
-type salvager struct {
-	store     *Store
-	reader    *reader
-	replacers []*replacer // in the order of the segments
-	codec     piece.Codec
-	scratch   piece.MaskScratch
-}
-
-// A replacer is a segment that may replace samples of the reader's others.
-type replacer struct {
-	*segmentReader
-	older  []*segmentFile
-	cursor segment.Readable
-	lost   []piece.Range // of the current series
-}
-
-func newSalvager(s *Store, r *reader) *salvager {
-	in := &salvager{store: s, reader: r}
-	for i, f := range r.segments {
-		o := &replacer{segmentReader: f}
-		for _, older := range r.segments[:i] {
-			if older.mayBeShadowedBy(f.segmentFile) {
-				o.older = append(o.older, older.segmentFile)
-			}
-		}
-		if o.older == nil {
-			continue
-		}
-		o.cursor = segment.Readable{Cursor: r.cursors.Cursor(f.open(), 0), Codec: &in.codec, OnLoss: func(times piece.Range, cause error) {
-			o.lost = f.appendDays(o.lost, times)
-			_ = s.notice(cause)
-		}}
-		in.replacers = append(in.replacers, o)
-	}
-	return in
-}
-
-// findLosses reads what the replacers have of a series in span. It comes before the reader's focus.
-func (in *salvager) findLosses(row table.Row, span piece.Range) error {
-	for _, o := range in.replacers {
-		if o.lost = o.lost[:0]; !o.mayHold(row.Number) {
-			continue
-		}
-		o.cursor.Focus(row.Key, row.Number)
-		for t := span.Start; t <= span.End; {
-			fragment, err := o.cursor.At(t)
-			if err != nil {
-				return err
-			}
-			if fragment.Count == 0 {
-				break
-			}
-			t = fragment.MaxTime + 1
-		}
-	}
-	return nil
-}
-
-// layer returns what f is known to have of the current series.
-func (in *salvager) layer(f *segmentReader) piece.Layer {
-	readable := &segment.Readable{Cursor: f.cursor, Codec: &in.codec, OnLoss: func(_ piece.Range, cause error) { _ = in.store.notice(cause) }}
-	var doubted []piece.Range
-	for _, o := range in.replacers {
-		if slices.Contains(o.older, f.segmentFile) {
-			doubted = append(doubted, o.lost...)
-		}
-	}
-	if doubted == nil {
-		return readable
-	}
-	return &piece.Mask{Layer: readable, Deleted: doubted, Scratch: &in.scratch}
 }
 
 // A salvage is a Peer that unites what some stores know to be current. It fails unless all of them answer.

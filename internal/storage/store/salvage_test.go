@@ -21,6 +21,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // TestModelOfALoss damages three stores whose files differ, and mends them in a random order, with interruptions and edits.
@@ -161,7 +162,7 @@ func (h *lossHistory) delete() {
 }
 
 // damageAll returns the files as they then are.
-func (h *lossHistory) damageAll() (views []*view) {
+func (h *lossHistory) damageAll() (views []*version.View) {
 	h.beforeDamage = make(map[uint64]bool)
 	for _, samples := range h.model {
 		for _, bits := range samples {
@@ -173,12 +174,12 @@ func (h *lossHistory) damageAll() (views []*view) {
 		holdJobs(s, true)
 		check(h.t, s.Flush(h.t.Context()))
 		synctest.Wait()
-		v := must(s.acquire())
-		h.t.Cleanup(v.release)
+		v := must(s.versions.Acquire())
+		h.t.Cleanup(v.Release)
 		views = append(views, v)
 		for _, f := range v.Segments {
 			for n := 1 + h.IntN(3); n > 0 && h.Float64() < share; n-- {
-				h.damage(s.fs, f)
+				h.damage(s.versions.FS, f)
 			}
 		}
 	}
@@ -186,9 +187,9 @@ func (h *lossHistory) damageAll() (views []*view) {
 }
 
 // damage zeroes some bytes anywhere, or hits the directory or a page.
-func (h *lossHistory) damage(fs vfs.FS, f *segmentFile) {
+func (h *lossHistory) damage(fs vfs.FS, f *version.SegmentFile) {
 	var directory tree.Cursor
-	directory.Reset(f.disk, f.Directory, 0)
+	directory.Reset(f.Disk, f.Directory, 0)
 	at, size, page := h.Int64N(f.Size), oneOf[int64](h, 8, 8, 4096), h.Int64N(f.Directory.Entries)
 	switch n := h.IntN(12); {
 	case n == 0:
@@ -200,7 +201,7 @@ func (h *lossHistory) damage(fs vfs.FS, f *segmentFile) {
 	case n < 6 && directory.Goto(page) == nil:
 		at, size = tree.ReadBlock(directory.Value()).Offset, 8
 	}
-	file := must(fs.OpenReadWrite(f.disk.Path, vfs.WriteCategoryUnspecified))
+	file := must(fs.OpenReadWrite(f.Disk.Path, vfs.WriteCategoryUnspecified))
 	must(file.WriteAt(make([]byte, min(size, f.Size-at)), at))
 	check(h.t, errors.Join(file.Sync(), file.Close()))
 }
@@ -269,7 +270,7 @@ func shownBy(t *testing.T, s *Store) model {
 	return shown
 }
 
-func (h *lossHistory) checkKept(kept model, damaged []*view) {
+func (h *lossHistory) checkKept(kept model, damaged []*version.View) {
 	for _, key := range h.keys {
 		for t, bits := range kept[string(key)] {
 			if want, found := h.model[string(key)][t]; (!found || bits != want) && bits != h.estimates[string(key)][t] {
@@ -282,9 +283,9 @@ func (h *lossHistory) checkKept(kept model, damaged []*view) {
 			}
 		}
 		saved := h.model[string(key)]
-		lost := where(slices.Sorted(maps.Keys(saved)), func(t int64) bool { return kept[string(key)][t] != saved[t] })
+		lost := version.Where(slices.Sorted(maps.Keys(saved)), func(t int64) bool { return kept[string(key)][t] != saved[t] })
 		number := []uint64{0}
-		check(h.t, h.leader.findNumbers(h.leader.view.Load(), []series.ID{testHasher.ID(key)}, number))
+		check(h.t, h.leader.findNumbers(h.leader.versions.Current(), []series.ID{testHasher.ID(key)}, number))
 		for n := 0; n < len(lost); n += 1 + h.IntN(1+len(lost)/50) {
 			if !h.beforeDamage[saved[lost[n]]] {
 				h.t.Fatalf("%.60v has lost the sample at %d, which came after the damage", key, lost[n])
@@ -299,12 +300,12 @@ func (h *lossHistory) checkKept(kept model, damaged []*view) {
 }
 
 // knows reports whether a segment can be read to have a sample, and none that may replace it is unreadable there.
-func knows(v *view, key series.Key, number uint64, t int64, bits uint64) bool {
-	read := func(f *segmentFile) (has bool, _ error) {
-		if t < f.Times.Start || !f.numbers().has(number) {
+func knows(v *version.View, key series.Key, number uint64, t int64, bits uint64) bool {
+	read := func(f *version.SegmentFile) (has bool, _ error) {
+		if t < f.Times.Start || !f.NumberRange().Has(number) {
 			return false, nil
 		}
-		c := f.open().Cursor(0)
+		c := f.Open().Cursor(0)
 		c.Focus(key, number)
 		if s, err := c.At(t); err != nil || s.Count == 0 || s.MinTime > t {
 			return false, err
@@ -313,11 +314,11 @@ func knows(v *view, key series.Key, number uint64, t int64, bits uint64) bool {
 		i, found := slices.BinarySearch(samples.Times, t)
 		return found && math.Float64bits(samples.Values[i]) == bits, err
 	}
-	return slices.ContainsFunc(v.Segments, func(f *segmentFile) bool {
+	return slices.ContainsFunc(v.Segments, func(f *version.SegmentFile) bool {
 		has, _ := read(f)
-		return has && !slices.ContainsFunc(v.replacers(f), func(later *segmentFile) bool {
+		return has && !slices.ContainsFunc(v.Replacers(f), func(later *version.SegmentFile) bool {
 			_, err := read(later)
-			return err != nil && later.meet(piece.Range{Start: t, End: t})
+			return err != nil && later.Meet(piece.Range{Start: t, End: t})
 		})
 	})
 }
@@ -336,12 +337,12 @@ func TestASalvageGoesOnAfterALostPartOfALongSeries(t *testing.T) {
 			t.Parallel()
 			const days = 100_000
 			s, m := storeOfOneLongSeries(t, days)
-			key, v := numbered(0), must(s.acquire())
-			defer v.release()
+			key, v := numbered(0), must(s.versions.Acquire())
+			defer v.Release()
 			f := v.Segments[0]
 			var directory tree.Cursor
-			directory.Reset(f.disk, f.Directory, 0)
-			flipBit(t, s.fs, f.disk.Path, float64(locate(&directory, f.Directory.Entries/2)+8)/float64(f.Size))
+			directory.Reset(f.Disk, f.Directory, 0)
+			flipBit(t, s.versions.FS, f.Disk.Path, float64(locate(&directory, f.Directory.Entries/2)+8)/float64(f.Size))
 			var readable []int64
 			for at := epoch; at < epoch+days*day; at += 7 * day {
 				if knows(v, key, f.FirstNumber, at, m[string(key)][at]) {
@@ -392,9 +393,9 @@ func storeOfOneLongSeries(t *testing.T, days int64) (*Store, model) {
 		save(t, s, numbered(0), samples)
 	}
 	flush(t, s)
-	sealed := must(s.acquire())
-	defer sealed.release()
-	l := newLayout(&sealed.contents, conditions{removals: sealed.removals(false)})
+	sealed := must(s.versions.Acquire())
+	defer sealed.Release()
+	l := newLayout(&sealed.Contents, conditions{removals: sealed.Removals(false)})
 	check(t, s.run(l, fileJob{kind: merge, segments: sealed.Segments}))
 	return s, m
 }

@@ -27,6 +27,8 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/budget"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 var scale = flag.Int("scale", 1, "multiplies the data of TestMemoryIsBounded")
@@ -117,7 +119,7 @@ func TestMemoryIsBounded(t *testing.T) {
 			samples, scanPeak := measureScan(s)
 			t.Logf("%d samples in %d files; the store held %d KiB and the scan %d KiB",
 				samples, s.Stats().Files, peak>>10, scanPeak>>10)
-			if samples != int64(entries*c.samples) || peak > memory || scanPeak > ScanBytes {
+			if samples != int64(entries*c.samples) || peak > memory || scanPeak > budget.ScanBytes {
 				t.Fail()
 			}
 		})
@@ -202,7 +204,7 @@ func TestAWaitingScanKeepsNoSealedMemtable(t *testing.T) {
 	req := stream.Request{End: series.MaxTime}
 	source := must(s.Scan(stream.Scan{Request: req}, everything))
 	must(source.Next())
-	first := weak.Make(s.view.Load().active)
+	first := weak.Make(s.versions.Current().Active)
 	flush(t, s)
 	runtime.GC()
 	if first.Value() != nil {
@@ -219,13 +221,13 @@ func TestADayBecomesOneSegmentHoursAfterMidnight(t *testing.T) {
 		for at := midnight - day; at < midnight+6*minute; at += minute {
 			saveMinute(t, s, m, 0, 20, at)
 			time.Sleep(time.Minute)
-			if n := len(s.view.Load().Segments); n > 7 {
+			if n := len(s.versions.Current().Segments); n > 7 {
 				t.Fatalf("there are %d segments at %v", n, time.Now())
 			}
 		}
 		isMerged := func() bool {
 			synctest.Wait()
-			return slices.ContainsFunc(s.view.Load().Segments, func(f *segmentFile) bool { return f.Samples == 20*1440 })
+			return slices.ContainsFunc(s.versions.Current().Segments, func(f *version.SegmentFile) bool { return f.Samples == 20*1440 })
 		}
 		time.Sleep(53 * time.Minute)
 		if isMerged() {
@@ -241,7 +243,7 @@ func TestADayBecomesOneSegmentHoursAfterMidnight(t *testing.T) {
 		synctest.Wait()
 		s.jobs.mu.Lock()
 		defer s.jobs.mu.Unlock()
-		if s.jobs.timer != nil || s.view.Load().memtableBytes() > 0 || s.Durable() != s.Applied() {
+		if s.jobs.timer != nil || s.versions.Current().MemtableBytes() > 0 || s.Durable() != s.Applied() {
 			t.Error("the idle store has a timer, or samples in memory")
 		}
 	})
@@ -340,7 +342,7 @@ func TestAColdScanOfDigestsAnnouncesTheChunksOfFragmentsThatInterleave(t *testin
 		slow := &slowDisk{FS: mem}
 		s = openStore(t, Options{FS: slow})
 		records := must(drain(s.Scan(stream.Scan{Request: stream.Request{End: day, Content: stream.Digests}}, filterFor(`{id=~".*0"}`))))
-		if segments := len(s.view.Load().Segments); segments != 2 || len(records) != count/10 || slow.waits > len(records) {
+		if segments := len(s.versions.Current().Segments); segments != 2 || len(records) != count/10 || slow.waits > len(records) {
 			t.Errorf("%d series in %d segments took %d reads that were not announced", len(records), segments, slow.waits)
 		}
 	})

@@ -14,19 +14,10 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
-)
-
-// ScanBytes is the most that one open scan holds, apart from what its request lets it borrow.
-const ScanBytes = 2 << 20
-
-// A scan returns a Progress record when it has made this much effort without a
-// result. The unit is about a tenth of a microsecond.
-const (
-	maxEffort     = 1 << 15
-	emptyEffort   = 4    // for each layer of a selected series with nothing in the range
-	stretchEffort = 4096 // the series that a cursor passed over before it stopped at an unselected one
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // Scan streams the series that filter picks. It shows every entry applied before the call, and may show later ones.
@@ -57,20 +48,20 @@ type scan struct {
 	// listing, if set, passes over the series that would add nothing to a list of labels.
 	listing *table.Listing
 	// narrow, if set, hears of each view that the scan takes. It returns the numbers whose tables must be read.
-	narrow func(*scan) numberRange
+	narrow func(*scan) version.NumberRange
 	// list, if set, picks the rows to return from all those with numbers in listed. Each is
 	// a Digest record whose Sum is the series' number.
 	list   func(*scan, table.Row) (bool, error)
-	listed numberRange
+	listed version.NumberRange
 	// readsThrough has a scout read one series' chunks up to a time, though it wants only digests.
 	readsThrough series.Cursor
 
 	outdated atomic.Bool // the store has a newer view
 	mu       sync.Mutex  // against unpin
-	view     *view
-	reader   *reader
-	walk     *walk
-	census   census
+	view     *version.View
+	reader   *read.Reader
+	walk     *read.Walk
+	census   read.Census
 	recorded int // the bytes of keys that its matchesRecorders have taken
 
 	span     piece.Range
@@ -99,7 +90,7 @@ func (s *scan) start() error {
 	s.mu.Lock()
 	s.store.scans.Store(s, nil)
 	err := s.open()
-	for isExcerptDamage(s.store.notice(err)) {
+	for version.IsExcerptDamage(s.store.versions.Notice(err)) {
 		err = s.open()
 	}
 	s.mu.Unlock()
@@ -114,52 +105,52 @@ func (s *scan) start() error {
 func (s *scan) open() (err error) {
 	s.release()
 	applied := s.store.Applied() // before the view, which then shows as much
-	s.view, err = s.store.acquire()
+	s.view, err = s.store.versions.Acquire()
 	if err != nil {
 		return err
 	}
 	if applied < s.view.Mended {
 		return ErrOutOfStep
 	}
-	if err := s.view.refuseForBacklog(); err != nil {
+	if err := s.view.RefuseForBacklog(); err != nil {
 		return err
 	}
-	earliest := s.view.state.Cutoff
-	switch former := s.view.state.FormerCutoff; {
+	earliest := s.view.Latest.Cutoff
+	switch former := s.view.Latest.FormerCutoff; {
 	case s.req.NeverExpired && former != 0 && earliest <= s.req.Start && s.req.Start < former:
 		return fault.Expired(former).Because(fault.FormerCutoff)
 	case s.req.Hidden:
-		earliest = s.view.state.Purged
+		earliest = s.view.Latest.Purged
 	case s.req.Grace:
-		earliest = max(s.view.state.Purged, earliest-chunk.Window)
+		earliest = max(s.view.Latest.Purged, earliest-chunk.Window)
 	}
 	if !s.req.Hidden && s.req.Content != stream.Keys && max(s.req.Start, series.MinTime) < earliest {
-		return fault.Expired(s.view.state.Cutoff)
+		return fault.Expired(s.view.Latest.Cutoff)
 	}
 	s.span = piece.Range{Start: max(s.req.Start, earliest), End: min(s.req.End, series.MaxTime)}
 	files := s.standIns()
-	s.reader = newReaderOf(s.view, files.segments(s.view.Segments, s.span, s.req.Content), s.span, readAheadBytes)
+	s.reader = read.OfViewWith(s.view, files.segments(s.view.Segments, s.span, s.req.Content), s.span, version.ReadAheadBytes)
 	if s.req.Archive != nil {
-		s.reader.cursors.Archive = s.req.Archive
+		s.reader.Cursors.Archive = s.req.Archive
 	}
-	s.reader.cursors.Shared = s.shared
-	s.reader.widen(&s.req)
+	s.reader.Cursors.Shared = s.shared
+	s.reader.Widen(&s.req)
 
 	after := s.req.After
 	if s.record != nil {
 		after = s.record.Position()
 	}
-	s.census = census{reader: s.reader}
-	s.walk = newWalk(s.reader, &s.req)
-	s.walk.isStepwise = s.listing.IsShort()
-	if err := s.walk.seek(s.tableCursors(files), after.Key, s.req.Through); err != nil {
+	s.census = read.Census{Reader: s.reader}
+	s.walk = read.NewWalk(s.reader, &s.req)
+	s.walk.IsStepwise = s.listing.IsShort()
+	if err := s.walk.Seek(s.tableCursors(files), after.Key, s.req.Through); err != nil {
 		return err
 	}
 	if err := files.prepareDense(s.walk); err != nil {
 		return err
 	}
 	s.from, s.focused, s.finished = s.span.Start, false, false
-	if !after.IsZero() && bytes.Equal(s.walk.row.Key, after.Key) {
+	if !after.IsZero() && bytes.Equal(s.walk.Row.Key, after.Key) {
 		switch {
 		case after.Time == series.EndOfSeries:
 			s.finished = true
@@ -172,15 +163,15 @@ func (s *scan) open() (err error) {
 
 func (s *scan) tableCursors(files standIns) []table.Cursor {
 	var fresh []*table.Fresh
-	for m := range s.view.memtables {
-		if m.series.Len() > 0 {
-			fresh = append(fresh, m.series)
+	for m := range s.view.Memtables {
+		if m.Series.Len() > 0 {
+			fresh = append(fresh, m.Series)
 		}
 	}
 	if len(fresh)+len(files.Tables) == 0 {
 		return nil // and no selection is worth preparing
 	}
-	numbers := s.reader.numbers
+	numbers := s.reader.Numbers
 	if s.list != nil {
 		numbers = s.listed
 	} else if s.narrow != nil {
@@ -191,7 +182,7 @@ func (s *scan) tableCursors(files standIns) []table.Cursor {
 	if files.exact != nil {
 		unfiltered = table.NewSelection(everything, s.listing, piece.WithinSample(&s.req.Request))
 	}
-	return append(files.tableCursors(numbers, selection, unfiltered), tableCursors(nil, fresh, numbers, selection)...)
+	return append(files.tableCursors(numbers, selection, unfiltered), read.TableCursors(nil, fresh, numbers, selection)...)
 }
 
 // Next implements stream.Source. Costly regular expressions run here, without the
@@ -211,15 +202,15 @@ func (s *scan) nextCandidate() (stream.Record, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.err == nil {
-		s.err = s.store.stopped()
+		s.err = s.store.versions.Stopped()
 	}
-	if s.err == nil && s.view != s.store.view.Load() {
+	if s.err == nil && s.view != s.store.versions.Current() {
 		s.err = s.open()
 	}
 	if s.err == nil {
 		s.err = s.advance()
 	}
-	for s.err != nil && isExcerptDamage(s.store.notice(s.err)) {
+	for s.err != nil && version.IsExcerptDamage(s.store.versions.Notice(s.err)) {
 		if s.err = s.open(); s.err == nil {
 			s.err = s.advance()
 		}
@@ -239,23 +230,23 @@ func (s *scan) nextCandidate() (stream.Record, error) {
 func (s *scan) advance() error {
 	for s.effort = 0; ; {
 		if s.finished {
-			if err := s.walk.next(); err != nil {
+			if err := s.walk.Next(); err != nil {
 				return err
 			}
 			s.from, s.focused = s.span.Start, false
 		}
-		row := s.walk.row
+		row := s.walk.Row
 		if row.Key == nil || s.list == nil && s.span.Start > s.span.End {
 			return io.EOF
 		}
 		s.finished = true
 		if !row.Selected {
-			s.effort += stretchEffort
+			s.effort += read.StretchEffort
 		} else if found, err := s.read(row); found || err != nil {
 			return err
 		}
-		s.effort += emptyEffort * (1 + len(s.reader.windows)*len(s.reader.layers) + s.reader.tombstones.tried())
-		if s.effort > maxEffort {
+		s.effort += read.EmptyEffort * (1 + len(s.reader.Windows)*len(s.reader.Layers) + s.reader.Tombstones.Tried())
+		if s.effort > read.MaxEffort {
 			s.record = stream.AppendProgress(s.record[:0], row.Key)
 			return nil
 		}
@@ -289,28 +280,28 @@ func (s *scan) read(row table.Row) (found bool, err error) {
 	return found, err
 }
 
-// noteVain follows a series without samples. A census that fails only leaves the scan as slow as it was.
+// NoteVain follows a series without samples. A census that fails only leaves the scan as slow as it was.
 func (s *scan) noteVain() {
-	effort, subset, err := s.census.noteVain()
-	if s.effort += effort; s.store.notice(err) == nil && subset != nil {
-		s.walk.rows.Narrow(subset)
+	effort, subset, err := s.census.NoteVain()
+	if s.effort += effort; s.store.versions.Notice(err) == nil && subset != nil {
+		s.walk.Rows.Narrow(subset)
 		s.isSieved = true
 	}
 }
 
 func (s *scan) hasSamples(row table.Row) (found bool, err error) {
-	s.reader.focus(row.Key, row.Number, s.span)
+	s.reader.Focus(row.Key, row.Number, s.span)
 	s.evidence, found, err = s.reader.Find(s.span.Start, s.span.End)
 	return found, err
 }
 
 func (s *scan) readPiece(row table.Row) (found bool, err error) {
-	hasTurned, err := s.walk.prefetchFirst()
+	hasTurned, err := s.walk.PrefetchFirst()
 	if err != nil {
 		return false, err
 	}
 	if !s.focused || hasTurned {
-		s.reader.focus(row.Key, row.Number, s.span)
+		s.reader.Focus(row.Key, row.Number, s.span)
 		s.focused = true
 	}
 	form := piece.Joined
@@ -339,7 +330,7 @@ func (s *scan) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.release()
-	s.err = ErrClosed
+	s.err = version.ErrClosed
 }
 
 // unpinScans takes an old view from the scans that wait for their readers. Each
@@ -356,7 +347,7 @@ func (s *Store) unpinScans() {
 func (s *scan) unpin() {
 	for s.outdated.Load() && s.mu.TryLock() {
 		s.outdated.Store(false)
-		if s.view != s.store.view.Load() {
+		if s.view != s.store.versions.Current() {
 			s.release()
 		}
 		s.mu.Unlock()
@@ -365,10 +356,10 @@ func (s *scan) unpin() {
 
 func (s *scan) release() {
 	if s.walk != nil {
-		s.walk.close()
+		s.walk.Close()
 	}
 	if s.view != nil {
-		s.view.release()
-		s.view, s.reader, s.walk, s.census = nil, nil, nil, census{}
+		s.view.Release()
+		s.view, s.reader, s.walk, s.census = nil, nil, nil, read.Census{}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 const (
@@ -109,7 +110,7 @@ func (c *archiveScan) startScout(missed remote.Block) error {
 	_, _ = c.batch.Read(missed) // so the scan gets further, whatever has changed by the time that the scout starts
 
 	req := c.req
-	req.End = min(req.End, wholeDays(timesOf(where(c.store.view.Load().Segments, (*segmentFile).isStub))).End)
+	req.End = min(req.End, version.WholeDays(version.TimesOf(version.Where(c.store.versions.Current().Segments, (*version.SegmentFile).IsStub))).End)
 	c.scout = &scout{scan: &scan{store: c.store, req: req, filter: c.filter}, batch: c.batch}
 	if c.listing != nil {
 		listing, seen := *c.listing, make(map[string]bool)

@@ -10,11 +10,9 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/storage/store/budget"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
-
-// maxJobs run at a time, beside one seal. Only one of them is a rewrite, so upkeep never waits for those.
-// A seal waits for no job at all, and so neither does a write.
-const maxJobs = 2
 
 // A scheduler runs a store's work in the background: the seals, and the jobs that the layout finds due.
 type scheduler struct {
@@ -47,19 +45,19 @@ type scheduler struct {
 func (q *scheduler) init(s *Store) {
 	q.store, q.changed, q.failed = s, make(chan struct{}), make(map[string]bool)
 	q.turns = []queue{segmentPurges, tablePurges, rearrangements}
-	q.calendar.delay = lastMergeDelay(s.id)
+	q.calendar.delay = lastMergeDelay(s.versions.ID)
 }
 
 // update calls change under q.mu, and then starts what is due.
 func (q *scheduler) update(change func()) {
-	room, version3 := q.store.jobRoom(), q.store.usesVersion3()
+	room, version3 := q.store.versions.JobRoom(), q.store.versions.UsesVersion3()
 	q.mu.Lock()
 	if change != nil {
 		change()
 	}
-	v, err := q.store.acquire()
+	v, err := q.store.versions.Acquire()
 	if err == nil {
-		defer v.release()
+		defer v.Release()
 		q.startSeal(v)
 		q.startJobs(v, room, version3)
 	}
@@ -85,13 +83,13 @@ func (q *scheduler) stop() {
 	q.running.Wait()
 }
 
-func (q *scheduler) startSeal(v *view) {
-	if len(v.frozen) == 0 || q.sealing || q.sealErr != nil {
+func (q *scheduler) startSeal(v *version.View) {
+	if len(v.Frozen) == 0 || q.sealing || q.sealErr != nil {
 		return
 	}
 	q.sealing = true
-	c, batch, finished := v.checkpoint, nextSeal(v.frozen), q.finished
-	q.start(c, "seal", func() error { return q.store.seal(&c.contents, batch) }, func(err error) {
+	c, batch, finished := v.Checkpoint, nextSeal(v.Frozen), q.finished
+	q.start(c, "seal", func() error { return q.store.seal(&c.Contents, batch) }, func(err error) {
 		q.sealing, q.sealErr, q.fullSince = false, err, time.Time{}
 		q.failedSeal.Store(failureOfSeal(err))
 		if errors.Is(err, ErrFull) {
@@ -103,18 +101,18 @@ func (q *scheduler) startSeal(v *view) {
 	})
 }
 
-func (q *scheduler) startJobs(v *view, room int64, version3 bool) {
-	for q.jobs < maxJobs && q.draining == 0 {
+func (q *scheduler) startJobs(v *version.View, room int64, version3 bool) {
+	for q.jobs < budget.MaxJobs && q.draining == 0 {
 		now := conditions{
-			removals: v.removals(!q.fullSince.IsZero()), room: room,
+			removals: v.Removals(!q.fullSince.IsZero()), room: room,
 			scattered: q.calendar.scattered, mayDivide: version3,
 		}
 		// A day's last samples may be in a memtable that is being sealed. It is merged once, with them.
-		if len(v.frozen) == 0 {
+		if len(v.Frozen) == 0 {
 			now.finished = q.calendar.due
 		}
-		l := newLayout(&v.contents, now)
-		started := !q.rewriting && q.startRewrite(v.checkpoint, l) || q.startFirst(v.checkpoint, l, l.upkeep, new(bool)) ||
+		l := newLayout(&v.Contents, now)
+		started := !q.rewriting && q.startRewrite(v.Checkpoint, l) || q.startFirst(v.Checkpoint, l, l.upkeep, new(bool)) ||
 			!q.excerpting && q.startExcerpt(v, l)
 		if !started {
 			return
@@ -123,7 +121,7 @@ func (q *scheduler) startJobs(v *view, room int64, version3 bool) {
 }
 
 // startRewrite starts a job of the first queue that has one, and sends that queue to the back.
-func (q *scheduler) startRewrite(c *checkpoint, l *layout) bool {
+func (q *scheduler) startRewrite(c *version.Checkpoint, l *layout) bool {
 	for i, next := range q.turns {
 		if q.startFirst(c, l, l.rewrites(next), &q.rewriting) {
 			q.turns = append(slices.Delete(q.turns, i, i+1), next)
@@ -133,24 +131,24 @@ func (q *scheduler) startRewrite(c *checkpoint, l *layout) bool {
 	return false
 }
 
-func (q *scheduler) startExcerpt(v *view, l *layout) bool {
-	plan := planExcerpts(&v.contents, v.subjects, time.Now())
+func (q *scheduler) startExcerpt(v *version.View, l *layout) bool {
+	plan := planExcerpts(&v.Contents, v.Subjects, time.Now())
 	if plan.followsClock() {
 		q.armTimerLocked()
 	}
-	return q.startFirst(v.checkpoint, l, l.excerptJobs(plan, q.store.budget.diskMargin()), &q.excerpting)
+	return q.startFirst(v.Checkpoint, l, l.excerptJobs(plan, q.store.versions.Budget.DiskMargin()), &q.excerpting)
 }
 
 // startFirst starts the first of some jobs that has not just failed, if there is one. It sets isRunning until that ends.
-func (q *scheduler) startFirst(c *checkpoint, l *layout, jobs iter.Seq[fileJob], isRunning *bool) bool {
+func (q *scheduler) startFirst(c *version.Checkpoint, l *layout, jobs iter.Seq[fileJob], isRunning *bool) bool {
 	for j := range jobs {
 		name := j.String()
-		if q.failed[name] || !l.removals.allow(j) || l.mayUncover(j) {
+		if q.failed[name] || !backlogAllows(l.removals, j) || l.mayUncover(j) {
 			continue
 		}
 		mark := func(busy bool, count int) {
 			for _, f := range j.files() {
-				f.busy = busy
+				f.Busy = busy
 			}
 			q.jobs += count
 			*isRunning = busy
@@ -159,7 +157,7 @@ func (q *scheduler) startFirst(c *checkpoint, l *layout, jobs iter.Seq[fileJob],
 		q.start(c, name, func() error { return q.store.run(l, j) }, func(err error) {
 			mark(false, -1)
 			for _, f := range j.segments {
-				f.lacksArchive.Store(fault.ReasonOf(err) == fault.ArchiveUnreadable)
+				f.LacksArchive.Store(fault.ReasonOf(err) == fault.ArchiveUnreadable)
 			}
 			switch {
 			case err == nil:
@@ -167,7 +165,7 @@ func (q *scheduler) startFirst(c *checkpoint, l *layout, jobs iter.Seq[fileJob],
 					q.sealErr = nil // there may be room now
 				}
 			case errors.Is(err, ErrFull) && j.kind == purge && j.segments[0].Size > l.room:
-				j.segments[0].lackedRoom = l.removals.last
+				j.segments[0].LackedRoom = l.removals.Last
 			default:
 				q.failed[name] = true
 			}
@@ -178,14 +176,14 @@ func (q *scheduler) startFirst(c *checkpoint, l *layout, jobs iter.Seq[fileJob],
 }
 
 // start runs work in the background, with c's files open. Then it calls done under q.mu.
-func (q *scheduler) start(c *checkpoint, name string, work func() error, done func(error)) {
+func (q *scheduler) start(c *version.Checkpoint, name string, work func() error, done func(error)) {
 	s := q.store
-	c.users.Add(1)
+	c.Users.Add(1)
 	q.running.Go(func() {
-		err := s.notice(work())
-		c.release()
-		if err != nil && s.err() == nil {
-			s.opts.Log.Warn("a job of the store failed, and will be tried again", "job", name, "error", err)
+		err := s.versions.Notice(work())
+		c.Release()
+		if err != nil && s.versions.Err() == nil {
+			s.versions.Log.Warn("a job of the store failed, and will be tried again", "job", name, "error", err)
 		}
 		q.update(func() {
 			done(err)
@@ -226,24 +224,24 @@ func (q *scheduler) await(ctx context.Context, ready func() (bool, error)) error
 		}
 		select {
 		case <-changed:
-		case <-q.store.life.Done():
+		case <-q.store.versions.Life.Done():
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if err := q.store.err(); err != nil {
+		if err := q.store.versions.Err(); err != nil {
 			return err
 		}
 	}
 }
 
 // awaitSeals waits until ready accepts the view. It fails if a seal fails meanwhile.
-func (q *scheduler) awaitSeals(ctx context.Context, ready func(*view) bool) error {
-	if ready(q.store.view.Load()) {
+func (q *scheduler) awaitSeals(ctx context.Context, ready func(*version.View) bool) error {
+	if ready(q.store.versions.Current()) {
 		return nil
 	}
 	q.update(func() { q.sealErr = nil })
 	return q.await(ctx, func() (bool, error) {
-		if ready(q.store.view.Load()) {
+		if ready(q.store.versions.Current()) {
 			return true, nil
 		}
 		return false, q.sealErr
@@ -252,9 +250,9 @@ func (q *scheduler) awaitSeals(ctx context.Context, ready func(*view) bool) erro
 
 // A claim keeps jobs from a file that is being mended.
 type claim struct {
-	*checkpoint
-	removals removals  // the durable ones
-	handles  []*handle // the file's is the first
+	*version.Checkpoint
+	removals version.Removals  // the durable ones
+	handles  []*version.Handle // the file's is the first
 }
 
 // claim waits until no job uses a file. The claim is nil if there is no such file.
@@ -262,15 +260,15 @@ type claim struct {
 // It includes the segments that the file shadows. A mend leaves out the samples that those
 // have too, and a job would take just these out of them.
 func (q *scheduler) claim(ctx context.Context, number int64) (*claim, error) {
-	return q.claimFiles(ctx, func(v *view) (handles []*handle) {
-		for f := range v.files {
+	return q.claimFiles(ctx, func(v *version.View) (handles []*version.Handle) {
+		for f := range v.Files {
 			if f.Number == number {
-				handles = append(handles, f.handle)
+				handles = append(handles, f.Handle)
 			}
 		}
-		if i := slices.IndexFunc(v.Segments, func(f *segmentFile) bool { return f.Number == number }); i >= 0 {
-			for _, older := range v.shadowedBy(v.Segments[i]) {
-				handles = append(handles, older.handle)
+		if i := slices.IndexFunc(v.Segments, func(f *version.SegmentFile) bool { return f.Number == number }); i >= 0 {
+			for _, older := range v.ShadowedBy(v.Segments[i]) {
+				handles = append(handles, older.Handle)
 			}
 		}
 		return handles
@@ -281,27 +279,27 @@ func (q *scheduler) claim(ctx context.Context, number int64) (*claim, error) {
 func (q *scheduler) claimAll(ctx context.Context) (*claim, error) {
 	q.update(func() { q.draining++ })
 	defer q.update(func() { q.draining-- })
-	return q.claimFiles(ctx, func(v *view) []*handle {
-		handles := []*handle{new(handle)} // so that a store without files has a claim too
-		for f := range v.files {
-			handles = append(handles, f.handle)
+	return q.claimFiles(ctx, func(v *version.View) []*version.Handle {
+		handles := []*version.Handle{new(version.Handle)} // so that a store without files has a claim too
+		for f := range v.Files {
+			handles = append(handles, f.Handle)
 		}
 		return handles
 	})
 }
 
-func (q *scheduler) claimFiles(ctx context.Context, pick func(*view) []*handle) (c *claim, _ error) {
+func (q *scheduler) claimFiles(ctx context.Context, pick func(*version.View) []*version.Handle) (c *claim, _ error) {
 	err := q.await(ctx, func() (bool, error) {
-		v, err := q.store.acquire()
+		v, err := q.store.versions.Acquire()
 		if err != nil {
 			return false, err
 		}
 		handles := pick(v)
-		if len(handles) == 0 || slices.ContainsFunc(handles, func(h *handle) bool { return h.busy }) {
-			v.release()
+		if len(handles) == 0 || slices.ContainsFunc(handles, func(h *version.Handle) bool { return h.Busy }) {
+			v.Release()
 			return len(handles) == 0, nil
 		}
-		c = &claim{v.checkpoint, v.removals(false), handles}
+		c = &claim{v.Checkpoint, v.Removals(false), handles}
 		c.mark(true)
 		return true, nil
 	})
@@ -310,13 +308,13 @@ func (q *scheduler) claimFiles(ctx context.Context, pick func(*view) []*handle) 
 
 func (c *claim) mark(busy bool) {
 	for _, h := range c.handles {
-		h.busy = busy
+		h.Busy = busy
 	}
 }
 
 // unclaim ends a claim. If the file was mended, jobs that have failed are tried again, since it may have been the cause.
 func (q *scheduler) unclaim(c *claim, mended bool) {
-	c.release()
+	c.Release()
 	q.update(func() {
 		if c.mark(false); mended {
 			q.retryLocked()

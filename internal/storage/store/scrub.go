@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // scrub is the position of a pass over the files, which goes in the order of their numbers.
@@ -31,9 +32,9 @@ func (s *Store) ScrubProgress() ScrubProgress {
 	s.scrubbing.Lock()
 	defer s.scrubbing.Unlock()
 	progress := ScrubProgress{Position: s.scrub}
-	for f := range s.view.Load().files {
-		if f.damaged.Load() {
-			progress.Damaged = append(progress.Damaged, f.extent)
+	for f := range s.versions.Current().Files {
+		if f.Damaged.Load() {
+			progress.Damaged = append(progress.Damaged, f.Extent)
 		}
 	}
 	return progress
@@ -51,9 +52,9 @@ func (s *Store) ResumeScrub(progress ScrubProgress) {
 
 // Suspect has the file with this size and checksum mended, if there is one.
 func (s *Store) Suspect(extent tree.Extent, why string) {
-	for f := range s.view.Load().files {
-		if f.extent == extent {
-			s.reportDamage(f, disk.Corrupt(s.filePath(f.Number, f.suffix), "%s", why))
+	for f := range s.versions.Current().Files {
+		if f.Extent == extent {
+			s.versions.ReportDamage(f, disk.Corrupt(s.versions.FilePath(f.Number, f.Suffix), "%s", why))
 		}
 	}
 }
@@ -65,30 +66,30 @@ func (s *Store) Scrub(ctx context.Context, bytes int64) (finished bool, err erro
 		return false, err
 	}
 	defer s.scrubbing.Unlock()
-	v, err := s.acquire()
+	v, err := s.versions.Acquire()
 	if err != nil {
 		return false, err
 	}
-	defer v.release()
+	defer v.Release()
 	if s.scrub.Last == 0 {
-		s.scrub = scrub{Last: s.lastFile.Load()}
+		s.scrub = scrub{Last: s.versions.LastFile.Load()}
 	}
 	var buffer []byte
 	for bytes > 0 && ctx.Err() == nil {
-		f, found := s.scrub.next(&v.contents)
+		f, found := s.scrub.next(&v.Contents)
 		if !found {
 			if s.scrub.Last = 0; s.scrub.Unread {
 				return false, errors.New("the pass has left out files that could not be read")
 			}
 			return true, s.scrubManifest()
 		}
-		size := min(f.extent.Size-s.scrub.Checked.Size, 256<<10)
+		size := min(f.Extent.Size-s.scrub.Checked.Size, 256<<10)
 		bytes -= size
-		buffer, err = f.sequential().Fetch(buffer, s.scrub.Checked.Size, int(size))
+		buffer, err = f.Sequential().Fetch(buffer, s.scrub.Checked.Size, int(size))
 		if err == nil {
 			err = cmp.Or(s.checkName(f), s.scrub.add(f, buffer))
 		}
-		if errors.Is(s.notice(err), ErrCorrupt) {
+		if errors.Is(s.versions.Notice(err), ErrCorrupt) {
 			s.scrub.skipTo(f.Number + 1)
 		} else if err != nil {
 			s.scrub.skipTo(f.Number + 1)
@@ -100,41 +101,41 @@ func (s *Store) Scrub(ctx context.Context, bytes int64) (finished bool, err erro
 }
 
 // checkName fails unless the next start would find a file. One that has been removed can still be read while it is open.
-func (s *Store) checkName(f file) error {
-	switch info, err := s.fs.Stat(s.filePath(f.Number, f.suffix)); {
+func (s *Store) checkName(f version.File) error {
+	switch info, err := s.versions.FS.Stat(s.versions.FilePath(f.Number, f.Suffix)); {
 	case err != nil:
-		return cmp.Or(s.err(), disk.ReadError(f.disk.Path, err)) // a store that is replaced is closed first
-	case info.Size() < f.extent.Size:
-		return disk.Corrupt(f.disk.Path, "a shorter file has taken its name")
+		return cmp.Or(s.versions.Err(), disk.ReadError(f.Disk.Path, err)) // a store that is replaced is closed first
+	case info.Size() < f.Extent.Size:
+		return disk.Corrupt(f.Disk.Path, "a shorter file has taken its name")
 	default:
 		return nil
 	}
 }
 
 // next returns the file to go on with.
-func (s *scrub) next(c *contents) (next file, found bool) {
-	for f := range c.filesAndExcerpts {
+func (s *scrub) next(c *version.Contents) (next version.File, found bool) {
+	for f := range c.FilesAndExcerpts {
 		if s.File <= f.Number && f.Number <= s.Last && (!found || f.Number < next.Number) {
 			next, found = f, true
 		}
 	}
-	if found && (next.Number != s.File || next.extent != s.Whole) {
+	if found && (next.Number != s.File || next.Extent != s.Whole) {
 		s.skipTo(next.Number)
-		s.Whole = next.extent
+		s.Whole = next.Extent
 	}
 	return next, found
 }
 
 func (s *scrub) skipTo(file int64) { *s = scrub{Last: s.Last, File: file, Unread: s.Unread} }
 
-func (s *scrub) add(f file, data []byte) error {
+func (s *scrub) add(f version.File, data []byte) error {
 	s.Checked.Size += int64(len(data))
 	s.Checked.Checksum = disk.Extend(s.Checked.Checksum, data)
-	if s.Checked.Size < f.extent.Size {
+	if s.Checked.Size < f.Extent.Size {
 		return nil
 	}
-	if s.Checked.Checksum != f.extent.Checksum {
-		return disk.Corrupt(f.disk.Path, "wrong checksum")
+	if s.Checked.Checksum != f.Extent.Checksum {
+		return disk.Corrupt(f.Disk.Path, "wrong checksum")
 	}
 	s.skipTo(f.Number + 1)
 	return nil
@@ -142,48 +143,13 @@ func (s *scrub) add(f file, data []byte) error {
 
 // scrubManifest writes the manifest again unless both its copies are sound.
 func (s *Store) scrubManifest() error {
-	data, err := s.readManifest()
+	data, err := s.versions.ReadManifest()
 	if err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	if isWholeManifest(data) {
+	if version.IsWholeManifest(data) {
 		return nil
 	}
-	s.opts.Log.Warn("the store's manifest is damaged, and is written again")
-	return s.commit(nil, nil, func(*contents) {})
-}
-
-// notice returns err, and notes the damage if err reports any.
-func (s *Store) notice(err error) error {
-	if err == nil {
-		return nil
-	}
-	if damage, ok := errors.AsType[*disk.CorruptError](err); ok {
-		for f := range s.view.Load().filesAndExcerpts {
-			if f.disk.Path == damage.Path {
-				s.reportDamage(f, damage)
-			}
-		}
-	}
-	if isExcerptDamage(err) {
-		s.jobs.update(nil)
-	}
-	return err
-}
-
-func (s *Store) reportDamage(f file, err error) {
-	switch {
-	case f.damaged.Swap(true):
-	case f.suffix == excerptSuffix:
-		s.opts.Log.Warn("an excerpt is damaged, and is made again", "error", err)
-	default:
-		s.announceDamage(err)
-	}
-}
-
-func (s *Store) announceDamage(err error) {
-	s.opts.Log.Error("a file of the store is damaged", "error", err)
-	if s.opts.OnDamage != nil {
-		s.opts.OnDamage(err)
-	}
+	s.versions.Log.Warn("the store's manifest is damaged, and is written again")
+	return s.versions.Commit(nil, nil, func(*version.Contents) {})
 }

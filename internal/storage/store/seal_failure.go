@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // sealPause is the least time between two seals that SealFailure starts.
@@ -15,7 +17,7 @@ type failedSeal struct {
 }
 
 func failureOfSeal(err error) *failedSeal {
-	if err == nil || errors.Is(err, ErrFull) || errors.Is(err, ErrClosed) {
+	if err == nil || errors.Is(err, ErrFull) || errors.Is(err, version.ErrClosed) {
 		return nil
 	}
 	return &failedSeal{err, time.Now().Add(sealPause)}

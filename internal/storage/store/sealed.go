@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
-	"kestrelgrid.example/sluice/internal/storage/store/segment"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A sealedIndex spares comparisons most reads of segments. It decides only what is read, never a verdict.
@@ -24,28 +24,18 @@ type sealedIndex struct {
 	unbuiltBytes atomic.Int64
 }
 
-// An indexed is what a sealedIndex knows of one segment.
-type indexed struct {
-	covered  atomic.Bool   // newest includes it
-	listedIn atomic.Uint64 // the round of presence that includes it
-	locator  atomic.Pointer[segment.Locator]
-	isUsed   atomic.Bool // since locators were last dropped
-	// These count the reads that each of the three would have spared, or made cheaper.
-	uncovered, unlisted, unlocated atomic.Int64
-}
-
 // mayHold is false only if f has no sample of a series in span. It needs x.mu.
-func (x *sealedIndex) mayHold(f *segmentFile, number uint64, span piece.Range) bool {
-	return f.Times.Overlaps(span) && f.numbers().has(number) &&
-		(!f.covered.Load() || !x.newest.before(number, span.Start)) && (!x.presence.lists(f) || !x.presence.isEmpty(number, span))
+func (x *sealedIndex) mayHold(f *version.SegmentFile, number uint64, span piece.Range) bool {
+	return f.Times.Overlaps(span) && f.NumberRange().Has(number) &&
+		(!f.Covered.Load() || !x.newest.before(number, span.Start)) && (!x.presence.lists(f) || !x.presence.isEmpty(number, span))
 }
 
 // cover adds the newest times of a memtable that is being sealed. Now and then it calls rest, and comparisons get a turn.
-func (x *sealedIndex) cover(f *frozen, maxBytes int64, rest func() error) error {
+func (x *sealedIndex) cover(f *version.Frozen, maxBytes int64, rest func() error) error {
 	x.mu.Lock()
-	x.newest.grow(f.end.NextNumber, maxBytes)
+	x.newest.grow(f.End.NextNumber, maxBytes)
 	count := 0
-	for number, t := range f.samples.Newest {
+	for number, t := range f.Samples.Newest {
 		x.newest.raise(number, t)
 		if count++; count%4096 == 0 {
 			x.mu.Unlock()
@@ -66,12 +56,12 @@ func (x *sealedIndex) forgetPresence() {
 }
 
 // scan calls visit with the series' number and the end of each fragment of f, under x.mu.
-func (x *sealedIndex) scan(f *segmentFile, onProgress func(), visit func(number uint64, t int64)) error {
+func (x *sealedIndex) scan(f *version.SegmentFile, onProgress func(), visit func(number uint64, t int64)) error {
 	var (
 		numbers []uint64
 		ends    []int64
 	)
-	for pages := f.open().Pages(); ; onProgress() {
+	for pages := f.Open().Pages(); ; onProgress() {
 		numbers, ends = numbers[:0], ends[:0]
 		more, err := pages.Next(func(number uint64, t int64) { numbers, ends = append(numbers, number), append(ends, t) })
 		x.mu.Lock()
@@ -87,55 +77,55 @@ func (x *sealedIndex) scan(f *segmentFile, onProgress func(), visit func(number 
 // buildAfter counts a read, and builds an index once there have been enough. If that fails, comparisons go on without it.
 func (s *Store) buildAfter(reads *atomic.Int64, enough int64, build func() error) {
 	if reads.Add(1) >= enough+8 && s.sealed.isBuilding.CompareAndSwap(false, true) {
-		_ = s.notice(build())
+		_ = s.versions.Notice(build())
 		reads.Store(0)
 		s.sealed.isBuilding.Store(false)
 	}
 }
 
 // noteRead follows a comparison with a segment of v, and indexes that if it has become worthwhile.
-func (s *Store) noteRead(v *view, f *segmentFile, number uint64, span piece.Range, inVain bool, onProgress func()) {
-	if f.damaged.Load() {
+func (s *Store) noteRead(v *version.View, f *version.SegmentFile, number uint64, span piece.Range, inVain bool, onProgress func()) {
+	if f.Damaged.Load() {
 		return
 	}
 	x := &s.sealed
-	build := func(reads *atomic.Int64, fragmentsPerRead int64, index func(*view, *segmentFile, func()) error) {
+	build := func(reads *atomic.Int64, fragmentsPerRead int64, index func(*version.View, *version.SegmentFile, func()) error) {
 		s.buildAfter(reads, f.Fragments/fragmentsPerRead, func() error { return index(v, f, onProgress) })
 	}
 	isNewest, isListed := false, true
 	if inVain {
 		x.mu.RLock()
-		isNewest, isListed = !f.covered.Load() && x.newest.before(number, span.Start), x.presence.lists(f)
+		isNewest, isListed = !f.Covered.Load() && x.newest.before(number, span.Start), x.presence.lists(f)
 		x.mu.RUnlock()
 	}
 	switch {
 	case isNewest: // as live samples are after a start
-		build(&f.uncovered, 1024, s.coverSegment)
+		build(&f.Uncovered, 1024, s.coverSegment)
 		return
 	case !isListed:
-		build(&f.unlisted, 64, s.listSegment)
+		build(&f.Unlisted, 64, s.listSegment)
 	}
-	if f.locator.Load() == nil && f.isLocal() {
-		build(&f.unlocated, 256, s.locateSegment)
+	if f.Locator.Load() == nil && f.IsLocal() {
+		build(&f.Unlocated, 256, s.locateSegment)
 	}
 }
 
-func (s *Store) coverSegment(v *view, f *segmentFile, onProgress func()) error {
+func (s *Store) coverSegment(v *version.View, f *version.SegmentFile, onProgress func()) error {
 	x := &s.sealed
 	x.mu.Lock()
-	x.newest.grow(v.State.NextNumber, s.budget.newest())
+	x.newest.grow(v.State.NextNumber, s.versions.Budget.Newest())
 	x.mu.Unlock()
 	err := x.scan(f, onProgress, x.newest.raise)
 	if err == nil {
-		f.covered.Store(true)
+		f.Covered.Store(true)
 	}
 	return err
 }
 
-func (s *Store) listSegment(v *view, f *segmentFile, onProgress func()) error {
+func (s *Store) listSegment(v *version.View, f *version.SegmentFile, onProgress func()) error {
 	x, p := &s.sealed, &s.sealed.presence
 	x.mu.Lock()
-	round, isListed, maxBytes := p.begin(), p.lists(f), p.bytes.Load()+s.budget.indexes()-s.indexBytes(v)
+	round, isListed, maxBytes := p.begin(), p.lists(f), p.bytes.Load()+s.versions.Budget.Indexes()-s.indexBytes(v)
 	if x.mu.Unlock(); isListed {
 		return nil
 	}
@@ -144,75 +134,45 @@ func (s *Store) listSegment(v *view, f *segmentFile, onProgress func()) error {
 		fits = fits && p.round == round && p.add(number, t, f.LastNumber, maxBytes)
 	})
 	if err == nil && fits {
-		f.listedIn.Store(round)
+		f.ListedIn.Store(round)
 	}
 	return err
 }
 
 // locateSegment gives f a locator, if there is room beside those that are in use.
-func (s *Store) locateSegment(_ *view, f *segmentFile, onProgress func()) error {
-	v := s.view.Load()
-	fits := func() bool { return v.locatorBytes()+f.LocatorBytes() <= s.locatorRoom(v) }
+func (s *Store) locateSegment(_ *version.View, f *version.SegmentFile, onProgress func()) error {
+	v := s.versions.Current()
+	fits := func() bool { return v.LocatorBytes()+f.LocatorBytes() <= s.locatorRoom(v) }
 	if !fits() && f.LocatorBytes() <= s.locatorRoom(v) {
-		v.dropUnusedLocators()
+		v.DropUnusedLocators()
 	}
 	if !fits() {
 		return nil
 	}
 	s.sealed.unbuiltBytes.Store(f.LocatorBytes())
 	defer s.sealed.unbuiltBytes.Store(0)
-	locator, err := f.open().Locator(onProgress)
+	locator, err := f.Open().Locator(onProgress)
 	if err == nil {
-		f.isUsed.Store(true)
-		f.locator.Store(locator)
+		f.IsUsed.Store(true)
+		f.Locator.Store(locator)
 	}
 	return err
-}
-
-// useLocator returns nil if f has none. A damaged segment is read by its pages, which tell better what a chunk holds.
-func (f *segmentFile) useLocator() *segment.Locator {
-	l := f.locator.Load()
-	if l == nil || f.damaged.Load() {
-		return nil
-	}
-	if !f.isUsed.Load() {
-		f.isUsed.Store(true)
-	}
-	return l
-}
-
-// dropUnusedLocators drops those that no comparison has used since the last call.
-func (c *contents) dropUnusedLocators() {
-	for _, f := range c.Segments {
-		if !f.isUsed.Swap(false) {
-			f.locator.Store(nil)
-		}
-	}
-}
-
-func (c *contents) locatorBytes() (bytes int64) {
-	for _, f := range c.Segments {
-		if l := f.locator.Load(); l != nil {
-			bytes += l.Bytes()
-		}
-	}
-	return bytes
 }
 
 // A sealedFilter asks a sealedIndex about all segments of a view. Its methods need the index's lock.
 type sealedFilter struct {
 	index    *sealedIndex
-	segments []*segmentFile
+	segments []*version.SegmentFile
 	// times bounds those of all segments, and uncovered those that the newest times leave out.
 	times, uncovered piece.Range
-	near             []*segmentFile // those that overlap nearDays
+	near             []*version.SegmentFile // those that overlap nearDays
 	nearDays         piece.Range
 }
 
 func (s *sealedFilter) measure() {
-	s.uncovered = noTimes
+	s.uncovered = version.NoTimes
 	for _, f := range s.segments {
-		if !f.covered.Load() {
+		if !f.Covered.Load() {
 			s.uncovered = s.uncovered.Hull(f.Times)
 		}
 	}
@@ -223,15 +183,15 @@ func (s *sealedFilter) mayHold(number uint64, span piece.Range) bool {
 	if !s.times.Overlaps(span) || !s.uncovered.Overlaps(span) && s.index.newest.before(number, span.Start) {
 		return false
 	}
-	return slices.ContainsFunc(s.segmentsNear(span), func(f *segmentFile) bool { return s.index.mayHold(f, number, span) })
+	return slices.ContainsFunc(s.segmentsNear(span), func(f *version.SegmentFile) bool { return s.index.mayHold(f, number, span) })
 }
 
 // segmentsNear returns those that overlap the days of span. Most writes ask only for one day.
-func (s *sealedFilter) segmentsNear(span piece.Range) []*segmentFile {
+func (s *sealedFilter) segmentsNear(span piece.Range) []*version.SegmentFile {
 	if span.Start > span.End {
 		return nil
 	}
-	if days := wholeDays(span); days != s.nearDays {
+	if days := version.WholeDays(span); days != s.nearDays {
 		s.near, s.nearDays = s.near[:0], days
 		for _, f := range s.segments {
 			if f.Times.Overlaps(days) {

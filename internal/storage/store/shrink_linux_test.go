@@ -18,6 +18,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A quotaDisk is a real folder of some size, which counts the blocks that its files have.
@@ -31,7 +32,7 @@ func (d *quotaDisk) used() (bytes int64) {
 	counted := make(map[uint64]bool)
 	for _, name := range must(d.List(d.dir)) {
 		if info, err := os.Stat(filepath.Join(d.dir, name)); err == nil {
-			if stat := info.Sys().(*syscall.Stat_t); !counted[stat.Ino] && strings.HasSuffix(name, segmentSuffix) {
+			if stat := info.Sys().(*syscall.Stat_t); !counted[stat.Ino] && strings.HasSuffix(name, version.SegmentSuffix) {
 				counted[stat.Ino], bytes = true, bytes+stat.Blocks*512
 			}
 		}
@@ -79,7 +80,7 @@ func TestASegmentOfMonthsIsDividedWithinTheFreeSpace(t *testing.T) {
 			check(t, s.Close())
 			s = must(Open(dir, testID, Options{FS: d, Memory: 2 << 20}))
 		}
-		if n := len(s.view.Load().Segments); n != 1 {
+		if n := len(s.versions.Current().Segments); n != 1 {
 			t.Fatalf("there are %d segments", n)
 		}
 
@@ -90,7 +91,7 @@ func TestASegmentOfMonthsIsDividedWithinTheFreeSpace(t *testing.T) {
 		whole := must(s.Snapshot())
 		agreed.Store(true)
 		leaveAlone()
-		if segments := s.view.Load().Segments; !hasMoved(segments) {
+		if segments := s.versions.Current().Segments; !hasMoved(segments) {
 			t.Fatalf("no front has moved, of %d segments", len(segments))
 		}
 		begun := must(s.Snapshot())
@@ -119,14 +120,14 @@ func TestASegmentOfMonthsIsDividedWithinTheFreeSpace(t *testing.T) {
 		reopen()
 		leaveAlone()
 		holds(t, s, m)
-		if n, peak := len(s.view.Load().Segments), d.peak.Load(); n != days-1 || peak > held*11/10 {
+		if n, peak := len(s.versions.Current().Segments), d.peak.Load(); n != days-1 || peak > held*11/10 {
 			t.Errorf("%d bytes lie in %d segments, and took %d on the way", held, n, peak)
 		}
 	})
 }
 
-func hasMoved(segments []*segmentFile) bool {
-	return len(where(segments, func(f *segmentFile) bool { return f.Moved.Pages > 0 })) > 0
+func hasMoved(segments []*version.SegmentFile) bool {
+	return len(version.Where(segments, func(f *version.SegmentFile) bool { return f.Moved.Pages > 0 })) > 0
 }
 
 // What is left of a segment keeps keys of its front: one in the manifest, and others in its directory.
@@ -135,16 +136,16 @@ func TestADeletedKeyLeavesWhatIsLeftOfASegment(t *testing.T) {
 	withGiant(t, vfs.Default, func(t *testing.T, g *giant) {
 		g.upgrade(g.held)
 		leaveAlone()
-		rest := where(g.view.Load().Segments, func(f *segmentFile) bool { return f.Moved.Pages > 0 })
+		rest := version.Where(g.versions.Current().Segments, func(f *version.SegmentFile) bool { return f.Moved.Pages > 0 })
 		if len(rest) != 1 {
 			t.Fatalf("%d segments have lost a front", len(rest))
 		}
 		isNamed := func(key series.Key) bool {
-			return slices.ContainsFunc(g.view.Load().Segments, func(f *segmentFile) bool {
-				return bytes.Contains(must(os.ReadFile(f.disk.Path)), key.Get("id"))
+			return slices.ContainsFunc(g.versions.Current().Segments, func(f *version.SegmentFile) bool {
+				return bytes.Contains(must(os.ReadFile(f.Disk.Path)), key.Get("id"))
 			})
 		}
-		text, deleted := must(os.ReadFile(rest[0].disk.Path)), 0
+		text, deleted := must(os.ReadFile(rest[0].Disk.Path)), 0
 		for i := range giantSeries {
 			key := numbered(i)
 			if deleted == 2 || bytes.Compare(key, rest[0].Moved.End().Key) >= 0 || !bytes.Contains(text, key.Get("id")) {

@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A sizedDisk is a disk in memory that can fill, and that counts what is done with it.
@@ -57,7 +59,7 @@ func (d *sizedDisk) grow(name string, bytes int64) {
 	if d.isGreedy {
 		d.size = d.used
 	}
-	if strings.HasSuffix(name, segmentSuffix) {
+	if strings.HasSuffix(name, version.SegmentSuffix) {
 		d.samples, d.writtenSamples = d.samples+bytes, d.writtenSamples+max(bytes, 0)
 		d.peakSamples = max(d.peakSamples, d.samples)
 	}
@@ -83,7 +85,7 @@ func (d *sizedDisk) Rename(from, to string) error {
 
 // Link counts the manifest's space for its new name, since the old one is about to be replaced.
 func (d *sizedDisk) Link(from, to string) error {
-	if strings.HasSuffix(from, manifestName) {
+	if strings.HasSuffix(from, version.ManifestName) {
 		d.locked(func() { d.files[to], d.files[from] = d.files[from], 0 })
 	}
 	return d.FS.Link(from, to)
@@ -102,7 +104,7 @@ func (d *sizedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 
 func (d *sizedDisk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := d.FS.Open(name, opts...)
-	if err != nil || !strings.HasSuffix(name, segmentSuffix) {
+	if err != nil || !strings.HasSuffix(name, version.SegmentSuffix) {
 		return f, err
 	}
 	return sizedFile{f, d, name}, nil

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A tryCounter counts the values that matchers with it as their context are tried on.
@@ -32,8 +33,8 @@ func TestASeriesIsTriedOnlyOnTheDeletionsThatNameIt(t *testing.T) {
 	s, m := newStore(t, Options{}), model{}
 	saveMinute(t, s, m, 0, count, epoch)
 	flush(t, s)
-	for _, f := range s.view.Load().Segments {
-		f.damaged.Store(true) // so that no purge takes the tombstones away
+	for _, f := range s.versions.Current().Segments {
+		f.Damaged.Store(true) // so that no purge takes the tombstones away
 	}
 	for i := range deletions {
 		match := fmt.Sprintf(`metric%d{id="meter-%07d"}`, i*7%3, i*7)
@@ -47,12 +48,12 @@ func TestASeriesIsTriedOnlyOnTheDeletionsThatNameIt(t *testing.T) {
 		m.remove(filterFor(match), epoch, epoch+day)
 	}
 	flush(t, s)
-	counter, tombstones := &tryCounter{Context: t.Context()}, s.view.Load().tombstones.all
+	counter, tombstones := &tryCounter{Context: t.Context()}, s.versions.Current().Deletions.All
 	if len(tombstones) != deletions {
 		t.Fatalf("%d deletions wait", len(tombstones))
 	}
 	for _, tombstone := range tombstones {
-		tombstone.filter = tombstone.filter.WithContext(counter, func() {})
+		tombstone.Filter = tombstone.Filter.WithContext(counter, func() {})
 	}
 	holds(t, s, m)
 	if counter.tries == 0 || counter.tries > 4*count {
@@ -89,7 +90,7 @@ func TestAScanPassesOverSeriesThatHaveEnded(t *testing.T) {
 			if must(record, err).Kind() != stream.Progress {
 				records = append(records, append(stream.Record(nil), record...))
 			}
-			if looked := source.(*scan).reader.series.turn; looked > count/5 {
+			if looked := source.(*scan).reader.Series.Turn; looked > count/5 {
 				t.Fatalf("%s has looked for %d series, to find %d", match, looked, len(records))
 			}
 		}
@@ -106,7 +107,7 @@ func TestAListOfLabelsReadsAboutOneSeriesForEachField(t *testing.T) {
 }
 
 func listLabelsAndCountPages(t *testing.T) {
-	metered := &meteredDisk{FS: vfs.NewMem(), suffix: segmentSuffix}
+	metered := &meteredDisk{FS: vfs.NewMem(), suffix: version.SegmentSuffix}
 	s, m := churned(t, metered, 60_000)
 	for i, labels := range []map[string]string{
 		{"__name__": "metric1", "id": "meter-0030000", "rare": "sealed"},

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A Snapshot is the store at Index, as Size bytes for a Copy. It keeps its files open until Close.
@@ -16,35 +19,36 @@ type Snapshot struct {
 	Size  int64
 
 	store      *Store
-	checkpoint *checkpoint
+	checkpoint *version.Checkpoint
 	header     []byte
-	closed     bool // under store.mu
+	mu         sync.Mutex
+	closed     bool // under mu
 	// replaced is ReplacedBytes, while the store has the checkpoint measured.
 	replaced int64
-	measured *checkpoint
+	measured *version.Checkpoint
 }
 
 // Snapshot returns the store as it is at Durable. Flush first for a recent one.
 // If that is before Mended, so is the copy.
 func (s *Store) Snapshot() (*Snapshot, error) {
-	v, err := s.acquire()
+	v, err := s.versions.Acquire()
 	if err != nil {
 		return nil, err
 	}
-	copied := &manifest{s.id, v.contents}
+	copied := &version.Manifest{Identity: s.versions.ID, Contents: v.Contents}
 	copied.Excerpts = nil // the copy makes its own
-	text, err := copied.encode()
+	text, err := copied.Encode()
 	if err != nil {
-		v.release()
+		v.Release()
 		return nil, err
 	}
 	header := append(binary.LittleEndian.AppendUint32(nil, uint32(len(text))), text...)
 	snapshot := &Snapshot{
 		Index: v.State.Index, Size: int64(len(header)),
-		store: s, checkpoint: v.checkpoint, header: header,
+		store: s, checkpoint: v.Checkpoint, header: header,
 	}
-	for f := range v.files {
-		snapshot.Size += f.extent.Size
+	for f := range v.Files {
+		snapshot.Size += f.Extent.Size
 	}
 	return snapshot, nil
 }
@@ -52,17 +56,17 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 // ReplacedBytes returns how much the snapshot keeps on the disk of files that have left the store.
 // Only one goroutine may call it.
 func (s *Snapshot) ReplacedBytes() int64 {
-	current := s.store.view.Load().checkpoint
+	current := s.store.versions.Current().Checkpoint
 	if current == s.measured {
 		return s.replaced
 	}
 	sizes := make(map[int64]int64)
-	for f := range current.files {
-		sizes[f.Number] = f.extent.Size
+	for f := range current.Files {
+		sizes[f.Number] = f.Extent.Size
 	}
 	s.replaced, s.measured = 0, current
-	for f := range s.checkpoint.files {
-		s.replaced += f.extent.Size - sizes[f.Number] // a split frees a segment from its front
+	for f := range s.checkpoint.Files {
+		s.replaced += f.Extent.Size - sizes[f.Number] // a split frees a segment from its front
 	}
 	return s.replaced
 }
@@ -73,20 +77,20 @@ func (s *Snapshot) ReadAt(p []byte, offset int64) (n int, err error) {
 		return 0, fmt.Errorf("offset %d in a snapshot", offset)
 	}
 	if !s.pin() {
-		return 0, ErrClosed
+		return 0, version.ErrClosed
 	}
-	defer s.checkpoint.release()
+	defer s.checkpoint.Release()
 	start := int64(len(s.header))
 	if offset < start {
 		n = copy(p, s.header[offset:])
 	}
-	for f := range s.checkpoint.files {
+	for f := range s.checkpoint.Files {
 		at := offset + int64(n) - start
-		start += f.extent.Size
-		if n == len(p) || at >= f.extent.Size {
+		start += f.Extent.Size
+		if n == len(p) || at >= f.Extent.Size {
 			continue
 		}
-		part := p[n:][:min(int64(len(p)-n), f.extent.Size-at)]
+		part := p[n:][:min(int64(len(p)-n), f.Extent.Size-at)]
 		if err := s.readFile(f, part, at); err != nil {
 			return n, err
 		}
@@ -99,14 +103,14 @@ func (s *Snapshot) ReadAt(p []byte, offset int64) (n int, err error) {
 }
 
 // readFile gives zeros for the pages that the disk has lost.
-func (s *Snapshot) readFile(f file, p []byte, offset int64) error {
+func (s *Snapshot) readFile(f version.File, p []byte, offset int64) error {
 	// The kernel may read 8 MiB ahead of a sequential reader, and the log's syncs would wait behind those.
 	const aheadBytes = 256 << 10
-	source := f.disk.EndingAt(f.sequential().Size)
+	source := f.Disk.EndingAt(f.Sequential().Size)
 	if source.File != nil { // or the disk has lost it
 		_ = source.Prefetch(offset, int64(len(p))+aheadBytes) // only advice
 	}
-	if err := s.store.notice(source.FetchRemains(p, offset)); !errors.Is(err, ErrCorrupt) {
+	if err := s.store.versions.Notice(source.FetchRemains(p, offset)); !errors.Is(err, ErrCorrupt) {
 		return err
 	}
 	return nil
@@ -114,21 +118,21 @@ func (s *Snapshot) readFile(f file, p []byte, offset int64) error {
 
 // pin keeps the files open for one read, unless the snapshot is closed.
 func (s *Snapshot) pin() bool {
-	s.store.mu.Lock()
-	defer s.store.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if !s.closed {
-		s.checkpoint.users.Add(1)
+		s.checkpoint.Users.Add(1)
 	}
 	return !s.closed
 }
 
 // Close releases the snapshot's files. Later reads fail.
 func (s *Snapshot) Close() {
-	s.store.mu.Lock()
+	s.mu.Lock()
 	wasOpen := !s.closed
 	s.closed = true
-	s.store.mu.Unlock()
+	s.mu.Unlock()
 	if wasOpen {
-		s.checkpoint.release()
+		s.checkpoint.Release()
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 const (
@@ -33,20 +34,20 @@ func (*DamagedCopyError) Error() string { return "a file of the peer's store is 
 // left is still of use in a later snapshot of the same store. A file is kept only if it then matches its checksum.
 // The folder has a manifest only once the copy is complete.
 type Copy struct {
-	folder
-	id Identity
+	version.Folder
+	id version.Identity
 	// held is what each file holds durably, by path. So Fill reads nothing but its snapshot, which a long pause would lose.
 	held map[string]summer
 }
 
 // NewCopy returns a copy in dir. It keeps what an earlier one has left only after Resume. No store may be open there.
-func NewCopy(fs vfs.FS, dir string, id Identity) *Copy {
-	return &Copy{folder{fs, dir}, id, make(map[string]summer)}
+func NewCopy(fs vfs.FS, dir string, id version.Identity) *Copy {
+	return &Copy{version.Folder{FS: fs, Dir: dir}, id, make(map[string]summer)}
 }
 
 // Resume reads the files that an earlier Copy has left, for their checksums. It passes over those that it cannot read.
 func (c *Copy) Resume(ctx context.Context) error {
-	paths, _, err := c.list()
+	paths, _, err := c.List()
 	for _, path := range paths {
 		if _, known := c.held[path]; known {
 			continue
@@ -59,7 +60,7 @@ func (c *Copy) Resume(ctx context.Context) error {
 }
 
 func (c *Copy) reread(ctx context.Context, path string) (sum summer, err error) {
-	f, err := c.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	f, err := c.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return sum, err
 	}
@@ -80,7 +81,7 @@ func (c *Copy) reread(ctx context.Context, path string) (sum summer, err error) 
 
 // Restore wipes dir, and durably fills it from any replica's snapshot. The store must not be open.
 // If it is interrupted, Open finds the old store or fails with ErrUnformatted.
-func Restore(fs vfs.FS, dir string, id Identity, snapshot io.Reader) error {
+func Restore(fs vfs.FS, dir string, id version.Identity, snapshot io.Reader) error {
 	c := NewCopy(fs, dir, id)
 	m, offset, err := c.readHeader(snapshot)
 	if err != nil {
@@ -108,26 +109,26 @@ func (c *Copy) Verify(snapshot SnapshotReader) error {
 	if err != nil {
 		return err
 	}
-	for f := range m.files {
-		if c.held[c.filePath(f.Number, f.suffix)].Extent != f.extent {
+	for f := range m.Files {
+		if c.held[c.FilePath(f.Number, f.Suffix)].Extent != f.Extent {
 			var read summer
-			if _, err := io.CopyN(&read, snapshot(offset), f.extent.Size); err != nil {
+			if _, err := io.CopyN(&read, snapshot(offset), f.Extent.Size); err != nil {
 				return fmt.Errorf("reading a snapshot: %w", err)
 			}
-			if read.Extent != f.extent {
-				return &DamagedCopyError{f.extent}
+			if read.Extent != f.Extent {
+				return &DamagedCopyError{f.Extent}
 			}
 		}
-		offset += f.extent.Size
+		offset += f.Extent.Size
 	}
 	return nil
 }
 
 // Bytes returns how much the folder holds.
 func (c *Copy) Bytes() (bytes int64) {
-	paths, _, _ := c.list() // a folder that cannot be listed holds nothing of use
+	paths, _, _ := c.List() // a folder that cannot be listed holds nothing of use
 	for _, path := range paths {
-		if info, err := c.fs.Stat(path); err == nil {
+		if info, err := c.FS.Stat(path); err == nil {
 			bytes += info.Size()
 		}
 	}
@@ -135,7 +136,7 @@ func (c *Copy) Bytes() (bytes int64) {
 }
 
 // readHeader returns the snapshot's manifest, made out to this replica, and the offset of its first file.
-func (c *Copy) readHeader(snapshot io.Reader) (_ *manifest, offset int64, _ error) {
+func (c *Copy) readHeader(snapshot io.Reader) (_ *version.Manifest, offset int64, _ error) {
 	var size uint32
 	if err := binary.Read(snapshot, binary.LittleEndian, &size); err != nil {
 		return nil, 0, fmt.Errorf("reading a snapshot: %w", err)
@@ -144,57 +145,57 @@ func (c *Copy) readHeader(snapshot io.Reader) (_ *manifest, offset int64, _ erro
 	if err != nil {
 		return nil, 0, fmt.Errorf("reading a snapshot: %w", err)
 	}
-	m, err := decodeManifest("the snapshot", text)
+	m, err := version.DecodeManifest("the snapshot", text)
 	if err != nil {
 		return nil, 0, err
 	}
 	source := m.Identity
 	m.Identity.Replica = c.id.Replica
-	if source.residueAt(&m.State).Holds(uint64(c.id.Shard)) { // a parent that has yet to be cut
+	if source.ResidueAt(&m.State).Holds(uint64(c.id.Shard)) { // a parent that has yet to be cut
 		m.Identity.Shard = c.id.Shard
 	}
 	if m.Identity != c.id {
-		return nil, 0, fmt.Errorf("%w: the snapshot is of %v, but this node is %v", ErrWrongDisk, source, c.id)
+		return nil, 0, fmt.Errorf("%w: the snapshot is of %v, but this node is %v", version.ErrWrongDisk, source, c.id)
 	}
 	return m, int64(binary.Size(size)) + int64(size), nil
 }
 
-func (c *Copy) fill(m *manifest, offset int64, snapshot SnapshotReader, sound bool) error {
-	return c.locked(func() error {
+func (c *Copy) fill(m *version.Manifest, offset int64, snapshot SnapshotReader, sound bool) error {
+	return c.Locked(func() error {
 		if err := c.keepOnly(m); err != nil {
 			return err
 		}
 		if err := c.checkRoom(m); err != nil {
 			return err
 		}
-		for f := range m.files {
+		for f := range m.Files {
 			err := c.fillFile(f, func(skip int64) io.Reader { return snapshot(offset + skip) })
 			_, f.Suspect = errors.AsType[*DamagedCopyError](err)
 			if err != nil && (sound || !f.Suspect) {
 				return err
 			}
-			offset += f.extent.Size
+			offset += f.Extent.Size
 		}
-		if err := disk.SyncDir(c.fs, c.dir); err != nil {
+		if err := disk.SyncDir(c.FS, c.Dir); err != nil {
 			return err
 		}
-		return c.writeManifest(m)
+		return c.WriteManifest(m)
 	})
 }
 
 // keepOnly removes the folder's manifest, and the files that m does not name or whose checksums are unknown.
-func (c *Copy) keepOnly(m *manifest) error {
-	stale, formatted, err := c.list()
+func (c *Copy) keepOnly(m *version.Manifest) error {
+	stale, formatted, err := c.List()
 	if err != nil {
 		return err
 	}
-	for f := range m.files {
-		if wanted := c.filePath(f.Number, f.suffix); c.held[wanted].Size > 0 {
+	for f := range m.Files {
+		if wanted := c.FilePath(f.Number, f.Suffix); c.held[wanted].Size > 0 {
 			stale = slices.DeleteFunc(stale, func(path string) bool { return path == wanted })
 		}
 	}
 	if formatted {
-		stale = slices.Insert(stale, 0, c.path(manifestName))
+		stale = slices.Insert(stale, 0, c.Path(version.ManifestName))
 	}
 	for _, path := range stale {
 		if err := c.remove(path); err != nil {
@@ -206,30 +207,30 @@ func (c *Copy) keepOnly(m *manifest) error {
 
 // checkRoom fails if the rest of the files do not fit the disk. A copy that went
 // on until it was stopped would leave no room for writes, also to the disk's other nodes.
-func (c *Copy) checkRoom(m *manifest) error {
+func (c *Copy) checkRoom(m *version.Manifest) error {
 	var lacking int64
-	for f := range m.files {
-		lacking += f.extent.Size - c.held[c.filePath(f.Number, f.suffix)].Size
+	for f := range m.Files {
+		lacking += f.Extent.Size - c.held[c.FilePath(f.Number, f.Suffix)].Size
 	}
-	if usage, err := c.fs.GetDiskUsage(c.dir); err == nil && lacking > 0 && uint64(lacking) > usage.AvailBytes {
+	if usage, err := c.FS.GetDiskUsage(c.Dir); err == nil && lacking > 0 && uint64(lacking) > usage.AvailBytes {
 		return fmt.Errorf("%w: the copy needs %s more, and %s are free",
 			ErrFull, humanize.IBytes(uint64(lacking)), humanize.IBytes(usage.AvailBytes))
 	}
 	return nil
 }
 
-func (c *Copy) fillFile(f file, source SnapshotReader) error {
-	path := c.filePath(f.Number, f.suffix)
+func (c *Copy) fillFile(f version.File, source SnapshotReader) error {
+	path := c.FilePath(f.Number, f.Suffix)
 	kept := c.held[path].Size
-	err := c.complete(path, f.extent, source)
-	if err == nil && kept > 0 && c.held[path].Extent != f.extent {
+	err := c.complete(path, f.Extent, source)
+	if err == nil && kept > 0 && c.held[path].Extent != f.Extent {
 		// What was there has not survived a crash, or is of another file.
 		if err = c.remove(path); err == nil {
-			err = c.complete(path, f.extent, source)
+			err = c.complete(path, f.Extent, source)
 		}
 	}
-	if err == nil && c.held[path].Extent != f.extent {
-		return &DamagedCopyError{f.extent}
+	if err == nil && c.held[path].Extent != f.Extent {
+		return &DamagedCopyError{f.Extent}
 	}
 	return disk.WriteError(err)
 }
@@ -240,7 +241,7 @@ func (c *Copy) complete(path string, want tree.Extent, source SnapshotReader) (e
 	if exists && sum.Size >= want.Size {
 		return nil
 	}
-	out, err := c.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	out, err := c.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -273,7 +274,7 @@ func appendAll(out io.WriterAt, sum *summer, stretch *io.LimitedReader, buffer [
 
 func (c *Copy) remove(path string) error {
 	delete(c.held, path)
-	return c.fs.Remove(path)
+	return c.FS.Remove(path)
 }
 
 // A summer is the size and checksum of what is written to it.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 func TestAPeerThatHasMissedDeletionsMendsTheSamplesAroundThem(t *testing.T) {
@@ -37,11 +39,11 @@ func TestAPeerThatHasMissedDeletionsMendsTheSamplesAroundThem(t *testing.T) {
 			remove(s, "metric2", epoch, epoch+day)
 			check(t, sweep(s))
 			flush(t, s)
-			if n := len(s.view.Load().Tombstones); n > 0 {
+			if n := len(s.versions.Current().Tombstones); n > 0 {
 				t.Fatalf("%d deletions are not purged", n)
 			}
 			check(t, s.Close())
-			flipBit(t, s.fs, segmentPath(s), share)
+			flipBit(t, s.versions.FS, segmentPath(s), share)
 			s = openStore(t, opts)
 			scrubAll(t, s)
 			if s.Stats().DamagedFiles == 0 {
@@ -57,7 +59,7 @@ func TestASpentDeletionLeavesTheDiskOnceBothPeersHaveIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var replicated atomic.Uint64
 		s := newStore(t, Options{Replicated: replicated.Load})
-		onDisk := func() int { return len(must(decodeManifest("", must(s.readManifest()))).Spent) }
+		onDisk := func() int { return len(must(version.DecodeManifest("", must(s.versions.ReadManifest()))).Spent) }
 		save(t, s, numbered(0), evenly(epoch, minute, 10, 1))
 		must(apply(s, deletion(s, "metric0", epoch+minute, epoch+minute)))
 		time.Sleep(24 * time.Hour)

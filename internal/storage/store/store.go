@@ -14,10 +14,7 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"fmt"
-	"io"
 	"log/slog"
 	"math"
 	"sync"
@@ -29,10 +26,11 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/daily"
-	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/budget"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // The failures that a caller can tell apart, with errors.Is.
@@ -41,12 +39,12 @@ var (
 	ErrCorrupt = disk.ErrCorrupt
 	// ErrFull passes when there is room again. Reads go on meanwhile.
 	ErrFull        = disk.ErrFull
-	ErrUnformatted = errors.New("the disk is blank")
-	ErrWrongDisk   = errors.New("the disk belongs to another node")
-	ErrOlderFormat = errors.New("the disk was written by an older version of Sluice")
-	ErrNewerFormat = errors.New("the disk was written by a newer version of Sluice")
-	ErrLocked      = errors.New("the disk is in use by another process")
-	ErrClosed      = errors.New("the store is closed")
+	ErrUnformatted = version.ErrUnformatted
+	ErrWrongDisk   = version.ErrWrongDisk
+	ErrOlderFormat = version.ErrOlderFormat
+	ErrNewerFormat = version.ErrNewerFormat
+	ErrLocked      = version.ErrLocked
+	ErrClosed      = version.ErrClosed
 	// ErrBusy refuses a deletion for now, while too many earlier ones wait to be sealed or purged.
 	ErrBusy = errors.New("too many deletions wait to be purged")
 	// ErrLostEverywhere means that a mend needs samples which each peer has said that it cannot read either.
@@ -83,22 +81,10 @@ type Options struct {
 
 // A Store is an open disk. It is safe for concurrent use, but only one goroutine may call Apply.
 type Store struct {
-	folder
-	id       Identity
+	versions *version.Set
 	opts     Options
-	budget   budget
-	hasher   series.Hasher
-	dirLock  io.Closer
-	reserve  *reserve
-	debris   debris
-	lastFile atomic.Int64 // the last number given to a file
-	lastRoom atomic.Int64 // what spareRoom has last found
+	closed   sync.Once
 
-	life   context.Context // ends with ErrClosed
-	end    context.CancelCauseFunc
-	closed sync.Once
-
-	view              atomic.Pointer[view] // replaced under mu
 	applied, lastEdit atomic.Uint64
 	lastAttachment    atomic.Uint64
 	recentEdits       recentEdits
@@ -112,65 +98,40 @@ type Store struct {
 	spareCores        spareCores
 	scans             sync.Map // the open ones, as keys
 
-	// Locks are taken in this order: applying or scrubbing, committing, jobs.mu, mu.
-	applying   disk.Gate
-	machine    machine // under applying
-	scrubbing  disk.Gate
-	scrub      scrub // under scrubbing
-	committing disk.Gate
-	namedReach uint64 // under committing
-	mu         sync.Mutex
-	jobs       scheduler
+	// Locks are taken in this order: applying or scrubbing, and then jobs.mu. A commit may be made under either of the first two.
+	applying  disk.Gate
+	machine   machine // under applying
+	scrubbing disk.Gate
+	scrub     scrub // under scrubbing
+	jobs      scheduler
 }
 
 // Open opens a store at its Durable index. It reads only the manifest. A file that is
 // missing or cut short counts as damage, and does not fail Open.
-func Open(dir string, id Identity, opts Options) (*Store, error) {
+func Open(dir string, id version.Identity, opts Options) (*Store, error) {
 	opts.FS = cmp.Or(opts.FS, vfs.Default)
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
-	s := &Store{
-		folder: folder{opts.FS, dir}, id: id, opts: opts, budget: budget(cmp.Or(opts.Memory, 256<<20)),
-		hasher:   series.NewHasher(id.Cluster),
-		applying: disk.NewGate(), scrubbing: disk.NewGate(), committing: disk.NewGate(),
-	}
-	s.reserve, s.spareCores = newReserve(s.folder), newSpareCores()
+	s := &Store{opts: opts, applying: disk.NewGate(), scrubbing: disk.NewGate(), spareCores: newSpareCores()}
 	s.pages = cache.New[tree.PageID, any](opts.Ledger, pagesShare)
 	s.matches = cache.New[matchesID, matches](opts.Ledger, matchesShare)
 	s.inventories = cache.New[inventoryID, *inventory](opts.Ledger, inventoriesShare)
-	_, formatted, err := s.list()
+	var err error
+	s.versions, err = version.Open(version.Folder{FS: opts.FS, Dir: dir}, id, version.Options{
+		Log: opts.Log, Budget: budget.Budget(cmp.Or(opts.Memory, 256<<20)), Archive: opts.Archive, Version3: opts.Version3, Replicated: opts.Replicated,
+		OnCommit: s.unpinScans, OnDamage: opts.OnDamage, OnExcerptDamage: func() { s.jobs.update(nil) },
+	})
 	if err != nil {
 		return nil, err
 	}
-	if !formatted {
-		return nil, fmt.Errorf("%w: %s", ErrUnformatted, dir)
-	}
-	s.dirLock, err = s.lock()
-	if err != nil {
-		return nil, err
-	}
-	c, err := s.loadCheckpoint()
-	if err != nil {
-		return nil, errors.Join(err, s.dirLock.Close())
-	}
-	s.life, s.end = context.WithCancelCause(context.Background())
-	s.machine.state = c.State.clone()
+	c := s.versions.Current().Checkpoint
+	s.machine.state = c.State.Clone()
 	s.applied.Store(c.State.Index)
 	s.lastEdit.Store(c.State.LastEdit)
 	s.recentEdits.after = c.State.LastEdit
 	s.machine.changes.anyDay = c.State.Index
-	s.cache.generation = c.generationAt(&c.State)
-	v := &view{checkpoint: c, active: newMemtable(c.State, 0), state: c.State, subjects: s.loadSubjects()}
-	v.gatherTombstones()
-	v.gatherSegments()
-	s.view.Store(v)
-	for f := range c.filesAndExcerpts {
-		if f.openErr != nil {
-			s.reportDamage(f, f.openErr)
-		} else if f.Suspect || f.sequential().Size != f.extent.Size {
-			s.reportDamage(f, disk.Corrupt(f.disk.Path, "it is missing, cut short or copied from a damaged one"))
-		}
-	}
-	s.reserve.open(&manifest{id, c.contents}) // a copy comes without it
+	s.cache.generation = c.GenerationAt(&c.State)
+	subjects := s.loadSubjects()
+	s.versions.Publish(func(v *version.View) { v.Subjects = subjects })
 	s.jobs.init(s)
 	s.jobs.update(func() {
 		if len(c.Segments) > 0 {
@@ -186,45 +147,37 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 // Close stops all work, and does not Flush. Open scans fail with ErrClosed.
 func (s *Store) Close() (err error) {
 	s.closed.Do(func() {
-		s.mu.Lock()
-		s.end(ErrClosed)
-		s.mu.Unlock()
+		s.versions.Stop()
 		s.jobs.stop()
 		s.warmer.wait()
 		s.applying.Lock()
 		defer s.applying.Unlock()
-		s.committing.Lock()
-		defer s.committing.Unlock()
-		s.view.Load().release()
 		s.pages.Clear()
 		s.matches.Clear()
 		s.inventories.Clear()
-		err = s.dirLock.Close()
+		err = s.versions.Close()
 	})
 	return err
 }
-
-// err returns ErrClosed, or nil.
-func (s *Store) err() error { return context.Cause(s.life) }
 
 // Applied returns the index of the last entry applied.
 func (s *Store) Applied() uint64 { return s.applied.Load() }
 
 // Durable returns the index at which Open would find the store after a crash. It rises by itself: when the
 // memtable is full or would take seconds to replay, within minutes of an edit, and within an hour of any command.
-func (s *Store) Durable() uint64 { return s.view.Load().State.Index }
+func (s *Store) Durable() uint64 { return s.versions.Current().State.Index }
 
 // LastEdit returns the index of the last deletion or replacement applied, or 0.
 func (s *Store) LastEdit() uint64 { return s.lastEdit.Load() }
 
 // Cutoff returns the time before which samples are hidden and refused, or series.MinTime.
-func (s *Store) Cutoff() int64 { return s.view.Load().state.Cutoff }
+func (s *Store) Cutoff() int64 { return s.versions.Current().Latest.Cutoff }
 
 // Retreat returns the index of the last command that took the cutoff back, or 0.
-func (s *Store) Retreat() uint64 { return s.view.Load().state.Retreat }
+func (s *Store) Retreat() uint64 { return s.versions.Current().Latest.Retreat }
 
 // Purged returns the time before which samples are gone for good, or series.MinTime.
-func (s *Store) Purged() int64 { return s.view.Load().state.Purged }
+func (s *Store) Purged() int64 { return s.versions.Current().Latest.Purged }
 
 // Stats describe a store.
 type Stats struct {
@@ -240,17 +193,17 @@ type Stats struct {
 
 // Stats returns the store's present size, without reading the disk.
 func (s *Store) Stats() Stats {
-	v := s.view.Load()
-	stats := Stats{MinTime: math.MaxInt64, MemoryBytes: v.memtableBytes() + s.indexBytes(v) + s.repeatBytes(v), ExcerptBytes: v.excerptBytes()}
+	v := s.versions.Current()
+	stats := Stats{MinTime: math.MaxInt64, MemoryBytes: v.MemtableBytes() + s.indexBytes(v) + s.repeatBytes(v), ExcerptBytes: v.ExcerptBytes()}
 	include := func(times piece.Range) {
-		if times.End >= v.state.Purged {
-			stats.MinTime = min(stats.MinTime, max(times.Start, v.state.Purged))
+		if times.End >= v.Latest.Purged {
+			stats.MinTime = min(stats.MinTime, max(times.Start, v.Latest.Purged))
 		}
 	}
-	for f := range v.files {
+	for f := range v.Files {
 		stats.Files++
-		stats.DiskBytes += f.extent.Size
-		if f.damaged.Load() {
+		stats.DiskBytes += f.Extent.Size
+		if f.Damaged.Load() {
 			stats.DamagedFiles++
 		}
 	}
@@ -260,13 +213,23 @@ func (s *Store) Stats() Stats {
 	for _, f := range v.Tables {
 		stats.Series += f.Len()
 	}
-	for m := range v.memtables {
-		stats.Series += int64(m.series.Len())
-		include(m.extent().times)
+	for m := range v.Memtables {
+		stats.Series += int64(m.Series.Len())
+		include(m.Extent().Times)
 	}
-	stats.Series -= v.Dropped.len()
-	for _, f := range v.frozen {
-		stats.Series -= f.dropped.len()
+	stats.Series -= v.Dropped.Len()
+	for _, f := range v.Frozen {
+		stats.Series -= f.Dropped.Len()
 	}
 	return stats
 }
+
+// ScanBytes is the most that one open scan holds, apart from what its request lets it borrow.
+const ScanBytes = budget.ScanBytes
+
+type (
+	// An Identity says whose disk a store is.
+	Identity = version.Identity
+	// Losses are the times that an operator has given up damaged samples.
+	Losses = version.Losses
+)

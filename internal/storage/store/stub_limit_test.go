@@ -18,7 +18,7 @@ func TestAStoreTakesNoMoreStubsThanItsMemoryBears(t *testing.T) {
 		m.add(numbered(1), evenly(start, minute, 1, 1))
 		return archive.backUp(m, start, 1)
 	}
-	most := s.budget.stubs()
+	most := s.versions.Budget.Stubs()
 	first, further := publish(0), publish(most)
 	for d := range most {
 		p := publish(d)

@@ -14,7 +14,9 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A Want asks a peer for the next page of what a damaged file has lost. Replicas lay their files
@@ -41,8 +43,8 @@ type Want struct {
 func (w *Want) inTable() bool { return w.LastNumber != 0 }
 
 // span returns the wanted times. It reaches past the cutoff, back to what has been purged.
-func (w *Want) span(v *view) piece.Range {
-	return piece.Range{Start: max(w.Start, v.state.Purged), End: min(w.End, series.MaxTime)}
+func (w *Want) span(v *version.View) piece.Range {
+	return piece.Range{Start: max(w.Start, v.Latest.Purged), End: min(w.End, series.MaxTime)}
 }
 
 // startOf returns the first time in span that is wanted of a series.
@@ -70,18 +72,18 @@ type Peer interface {
 // ahead and nothing outside the range, so damage in this store stops it only where both have lost the same.
 func (s *Store) Supply(ctx context.Context, w Want, bytes int) (Page, error) {
 	applied := s.Applied() // before the view, which then shows as much
-	v, err := s.acquire()
+	v, err := s.versions.Acquire()
 	if err != nil {
 		return Page{}, err
 	}
-	defer v.release()
+	defer v.Release()
 	if applied < w.Durable || !s.isAtEdit(&w) {
 		return Page{}, ErrOutOfStep
 	}
 	var records stream.Record
 	switch {
 	case w.inTable():
-		err = s.visitRows(ctx, v, &w, numberRange{w.FirstNumber, w.LastNumber}, func(row table.Row) (bool, error) {
+		err = s.visitRows(ctx, v, &w, version.NumberRange{First: w.FirstNumber, Last: w.LastNumber}, func(row table.Row) (bool, error) {
 			number := chunk.Summary{MinTime: series.EndOfSeries, MaxTime: series.EndOfSeries, Sum: row.Number}
 			records = stream.AppendDigest(records, row.Key, number)
 			return len(records) < bytes, nil
@@ -101,7 +103,7 @@ func (s *Store) Supply(ctx context.Context, w Want, bytes int) (Page, error) {
 }
 
 // supplyPieces leaves out the pieces that are held. If it ends with such a one, a Digest says how far it has come.
-func (s *Store) supplyPieces(ctx context.Context, v *view, w *Want, bytes int) (records stream.Record, _ error) {
+func (s *Store) supplyPieces(ctx context.Context, v *version.View, w *Want, bytes int) (records stream.Record, _ error) {
 	var passed stream.Record
 	err := s.visitPieces(ctx, v, w, piece.Joined, func(key series.Key, p piece.Piece) bool {
 		if passed = passed[:0]; len(p.Encoded) == 0 {
@@ -115,14 +117,14 @@ func (s *Store) supplyPieces(ctx context.Context, v *view, w *Want, bytes int) (
 }
 
 func (s *Store) isAtEdit(w *Want) bool {
-	v := s.view.Load()
+	v := s.versions.Current()
 	switch {
 	case w.AnyEdit:
 		return true
 	case w.inTable():
-		return v.state.Generation == w.Generation
+		return v.Latest.Generation == w.Generation
 	default:
-		return v.active.extent().edit == w.LastEdit && s.Applied() >= v.Mended
+		return v.Active.Extent().Edit == w.LastEdit && s.Applied() >= v.Mended
 	}
 }
 
@@ -131,15 +133,15 @@ func (s *Store) reach() uint64 { return max(s.machine.begun.Load(), s.Applied(),
 
 // visitRows calls visit for the series in w's range of keys that have one of some numbers, until that returns false.
 func (s *Store) visitRows(
-	ctx context.Context, v *view, w *Want, numbers numberRange, visit func(table.Row) (more bool, _ error),
+	ctx context.Context, v *version.View, w *Want, numbers version.NumberRange, visit func(table.Row) (more bool, _ error),
 ) error {
 	var fresh []*table.Fresh
-	for m := range v.memtables {
-		fresh = append(fresh, m.series)
+	for m := range v.Memtables {
+		fresh = append(fresh, m.Series)
 	}
 	var rows table.Merged
-	err := rows.Seek(tableCursors(v.Tables, fresh, numbers, nil), w.After.Key, nil)
-	for ; err == nil; err = cmp.Or(ctx.Err(), s.stopped(), rows.Next()) {
+	err := rows.Seek(read.TableCursors(v.Tables, fresh, numbers, nil), w.After.Key, nil)
+	for ; err == nil; err = cmp.Or(ctx.Err(), s.versions.Stopped(), rows.Next()) {
 		row, order := rows.Row(), -1
 		if len(w.Through) > 0 {
 			order = bytes.Compare(row.Key, w.Through)
@@ -149,31 +151,31 @@ func (s *Store) visitRows(
 		}
 		more := true
 		passed := w.After.Covers(series.Cursor{Key: row.Key, Time: series.EndOfSeries})
-		if row.Selected && !passed && numbers.has(row.Number) && !v.isDropped(row.Number) {
+		if row.Selected && !passed && numbers.Has(row.Number) && !v.IsDropped(row.Number) {
 			more, err = visit(row)
 		}
 		if err != nil || !more || order == 0 {
 			break
 		}
 	}
-	return s.notice(err)
+	return s.versions.Notice(err)
 }
 
 // visitPieces calls visit for the pieces in w's range, until that returns false.
 // A piece that is held comes without its chunk.
 func (s *Store) visitPieces(
-	ctx context.Context, v *view, w *Want, form piece.Form, visit func(series.Key, piece.Piece) (more bool),
+	ctx context.Context, v *version.View, w *Want, form piece.Form, visit func(series.Key, piece.Piece) (more bool),
 ) error {
-	if v.backlog > 0 {
+	if v.Backlog > 0 {
 		return ErrOutOfStep
 	}
 	span := w.span(v)
-	r := newViewReader(v, span)
-	return s.visitRows(ctx, v, w, r.numbers, func(row table.Row) (bool, error) {
-		r.focus(row.Key, row.Number, span)
+	r := read.OfView(v, span)
+	return s.visitRows(ctx, v, w, r.Numbers, func(row table.Row) (bool, error) {
+		r.Focus(row.Key, row.Number, span)
 		for from := w.startOf(row.Key, span); from <= span.End; {
 			p, err := w.Held.readPiece(r, row.Key, piece.Range{Start: from, End: span.End}, form)
-			if errors.Is(s.notice(err), ErrCorrupt) {
+			if errors.Is(s.versions.Notice(err), ErrCorrupt) {
 				p, err = r.PieceBesideDamage(from, span.End, form)
 			}
 			if err != nil || p.Count == 0 {

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // sweepSeries is how many series one command drops at most. It keeps the command under MaxCommandBytes.
@@ -28,11 +29,9 @@ const sweepPatience = time.Minute
 
 // SweepDue reports whether deletions or retention may have left series without samples. It is cheap.
 func (s *Store) SweepDue() bool {
-	v := s.view.Load()
-	return v.state.isUnswept() && (len(v.tombstones.all) == 0 || time.Since(v.unsweptSince) >= sweepPatience)
+	v := s.versions.Current()
+	return v.Latest.IsUnswept() && (len(v.Deletions.All) == 0 || time.Since(v.UnsweptSince) >= sweepPatience)
 }
-
-func (s state) isUnswept() bool { return s.Removed > s.Swept }
 
 // Sweep drops such series from the table. The leader runs it, in the background, when SweepDue says so.
 // propose appends a command to the log, and returns once this store has applied it. Sweep may be cut off anywhere.
@@ -41,7 +40,7 @@ func (s state) isUnswept() bool { return s.Removed > s.Swept }
 // written while the sweep looks at it. So the sweep first marks it, then finds it empty once more,
 // and then drops it. A write after the mark takes the mark off, and one before it is found.
 func (s *Store) Sweep(ctx context.Context, propose func(context.Context, []byte) error) error {
-	removed := s.view.Load().state.Removed
+	removed := s.versions.Current().Latest.Removed
 	req := stream.Scan{Request: stream.Request{Start: series.MinTime, End: series.MaxTime, Content: stream.Keys}}
 	for {
 		empty, last, err := s.findEmpty(ctx, req)
@@ -71,7 +70,7 @@ func (s *Store) drop(
 	if err := propose(ctx, mark); err != nil {
 		return err
 	}
-	markIndex := s.view.Load().state.MarkIndex
+	markIndex := s.versions.Current().Latest.MarkIndex
 	still, _, err := s.findEmpty(ctx, req)
 	if err != nil {
 		return err
@@ -86,10 +85,10 @@ func (s *Store) drop(
 // findEmpty returns the series without samples. If it stops at sweepSeries of them, last is the key of the last.
 func (s *Store) findEmpty(ctx context.Context, req stream.Scan) (_ *roaring64.Bitmap, last series.Key, _ error) {
 	sc := newScan(s, req, everything)
-	sc.req.Hidden, sc.listed = true, allNumbers
+	sc.req.Hidden, sc.listed = true, version.AllNumbers
 	sc.list = func(sc *scan, row table.Row) (bool, error) {
 		has, err := sc.hasSamples(row)
-		return !has && err == nil && !sc.view.isDropped(row.Number), err
+		return !has && err == nil && !sc.view.IsDropped(row.Number), err
 	}
 	if err := sc.start(); err != nil {
 		return nil, nil, err

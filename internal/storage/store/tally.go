@@ -48,7 +48,7 @@ func (s *Store) NextSlice(last Slice) (next Slice, found bool) {
 // sliceFrom ends a slice with the day of the next segment, so that each reads few files.
 func (s *Store) sliceFrom(start int64) Slice {
 	slice := Slice{Start: start, End: series.MaxTime}
-	for _, f := range s.view.Load().Segments {
+	for _, f := range s.versions.Current().Segments {
 		if f.Times.End >= start {
 			slice.End = min(slice.End, chunk.WindowStart(f.Times.End)+chunk.Window-1)
 		}
@@ -60,11 +60,11 @@ func (s *Store) sliceFrom(start int64) Slice {
 // If maxPieces is not 0, it shortens the slice to the series that have about so many.
 func (s *Store) Tally(ctx context.Context, slice *Slice, maxPieces int) (t Tally, _ error) {
 	applied := s.Applied()
-	v, err := s.acquire()
+	v, err := s.versions.Acquire()
 	if err != nil {
 		return t, err
 	}
-	defer v.release()
+	defer v.Release()
 	if applied < v.Mended {
 		return t, ErrOutOfStep
 	}
@@ -91,6 +91,6 @@ func (s *Store) Tally(ctx context.Context, slice *Slice, maxPieces int) (t Tally
 
 // LastRemoval returns the last entry that may have changed or taken away a sample, rather than only added some.
 func (s *Store) LastRemoval() uint64 {
-	v := s.view.Load()
-	return max(v.active.extent().edit, v.state.Removed)
+	v := s.versions.Current()
+	return max(v.Active.Extent().Edit, v.Latest.Removed)
 }

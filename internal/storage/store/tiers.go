@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"kestrelgrid.example/sluice/internal/storage/store/budget"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 const (
@@ -16,11 +19,11 @@ const (
 )
 
 // similar returns the longest run of neighbours that is worth merging: one in which the largest is not most of the work.
-func similar(segments []*segmentFile) (chosen []*segmentFile) {
+func similar(segments []*version.SegmentFile) (chosen []*version.SegmentFile) {
 	for first := range segments {
 		var sum, largest int64
 		for i, f := range segments[first:] {
-			if !f.available() {
+			if !f.Available() {
 				break
 			}
 			sum, largest = sum+f.Samples, max(largest, f.Samples)
@@ -35,24 +38,24 @@ func similar(segments []*segmentFile) (chosen []*segmentFile) {
 	return cheapestRun(segments)
 }
 
-func hasTooManyParts(segments []*segmentFile) bool {
-	idle := where(segments, func(f *segmentFile) bool { return f.available() })
+func hasTooManyParts(segments []*version.SegmentFile) bool {
+	idle := version.Where(segments, func(f *version.SegmentFile) bool { return f.Available() })
 	slices.SortFunc(idle, bySamples)
 	// If a day has hundreds of small seals, holding it to dayParts would rewrite each sample dozens of times.
-	return len(idle) > dayParts && samplesOf(idle) <= 200*idle[1].Samples
+	return len(idle) > dayParts && version.SamplesOf(idle) <= 200*idle[1].Samples
 }
 
 // cheapestRun returns the smallest pair of neighbours, and with it each next one that is no larger than the run so far.
-func cheapestRun(segments []*segmentFile) []*segmentFile {
+func cheapestRun(segments []*version.SegmentFile) []*version.SegmentFile {
 	var first, end int
 	sum := int64(math.MaxInt64)
 	for i := 1; i < len(segments); i++ {
-		if a, b := segments[i-1], segments[i]; a.available() && b.available() && a.Samples+b.Samples < sum {
+		if a, b := segments[i-1], segments[i]; a.Available() && b.Available() && a.Samples+b.Samples < sum {
 			first, end, sum = i-1, i+1, a.Samples+b.Samples
 		}
 	}
 	joins := func(i int) bool {
-		return 0 <= i && i < len(segments) && segments[i].available() && segments[i].Samples <= sum
+		return 0 <= i && i < len(segments) && segments[i].Available() && segments[i].Samples <= sum
 	}
 	for first < end {
 		switch {
@@ -67,11 +70,11 @@ func cheapestRun(segments []*segmentFile) []*segmentFile {
 	return nil
 }
 
-func bySamples(a, b *segmentFile) int { return cmp.Compare(a.Samples, b.Samples) }
+func bySamples(a, b *version.SegmentFile) int { return cmp.Compare(a.Samples, b.Samples) }
 
 // allButAFewSamples returns what to merge of a finished day, which is left in parts only by a few late samples.
 // The segments must be in order of their samples.
-func allButAFewSamples(segments []*segmentFile) (chosen []*segmentFile) {
+func allButAFewSamples(segments []*version.SegmentFile) (chosen []*version.SegmentFile) {
 	var smaller int64
 	for i, f := range segments {
 		if i > 0 && smaller >= f.Samples/256 {
@@ -84,16 +87,16 @@ func allButAFewSamples(segments []*segmentFile) (chosen []*segmentFile) {
 
 // similarTables returns as many of the newest tables as are worth merging. Tables are
 // merged only with their neighbours, so that each holds one range of numbers.
-func similarTables(tables []*tableFile) (chosen []*tableFile) {
+func similarTables(tables []*version.TableFile) (chosen []*version.TableFile) {
 	var newer int64
 	cursorBytes := 0
 	for i, f := range slices.Backward(tables) {
-		if !f.available() {
+		if !f.Available() {
 			break
 		}
 		count := len(tables) - i
 		cursorBytes += f.CursorBytes()
-		cheap := f.Size <= smallBytes || cursorBytes > ScanBytes/4 && chosen == nil
+		cheap := f.Size <= version.SmallBytes || cursorBytes > budget.ScanBytes/4 && chosen == nil
 		if count >= fanIn && newer >= f.Size || count > 1 && cheap {
 			chosen = tables[i:]
 		}

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 func TestListsAndPatternsAreTriedOnlyOnTheSeriesThatTheyMayMatch(t *testing.T) {
@@ -41,8 +42,8 @@ func TestListsAndPatternsAreTriedOnlyOnTheSeriesThatTheyMayMatch(t *testing.T) {
 			}
 			flush(t, s)
 			counter := &tryCounter{Context: t.Context()}
-			for _, tombstone := range s.view.Load().Tombstones {
-				tombstone.filter = tombstone.filter.WithContext(counter, func() {})
+			for _, tombstone := range s.versions.Current().Tombstones {
+				tombstone.Filter = tombstone.Filter.WithContext(counter, func() {})
 			}
 			holds(t, s, m)
 			if counter.tries == 0 || counter.tries > 2*count {
@@ -69,16 +70,16 @@ func TestTheIndexFindsWhatTryingEachTombstoneDoes(t *testing.T) {
 		return pick("A", "a", "b") + pick("=", "=~", "=~", "=~", "!~") + pick(`"x"`, `"x|yx"`, `"x.*"`, `".*y"`, `"xy.+|y"`, `".+"`, `"x\x00"`)
 	}
 	for range 300 {
-		var all []*tombstone
+		var all []*version.Tombstone
 		for i := range 1 + random.Uint64N(5) {
 			selectors := must(selector.Parse(`m{` + matcher() + pick("", ","+matcher()) + `}`))
-			all = append(all, must(newTombstone(&state{Index: i}, command.Deletion{Selectors: selectors}.Encode())))
+			all = append(all, must(newTombstone(&version.State{Index: i}, command.Deletion{Selectors: selectors}.Encode())))
 		}
-		keep := func(t *tombstone) bool { return t.Index != 2 }
-		finder := newTombstoneSet(all).pick(keep)
+		keep := func(t *version.Tombstone) bool { return t.Index != 2 }
+		finder := version.NewTombstoneSet(all).Pick(keep)
 		for _, key := range keys {
-			want := where(all, func(t *tombstone) bool { return keep(t) && t.filter.Matches(key) })
-			if got := finder.appendMatches(nil, key); !slices.Equal(got, want) {
+			want := version.Where(all, func(t *version.Tombstone) bool { return keep(t) && t.Filter.Matches(key) })
+			if got := finder.AppendMatches(nil, key); !slices.Equal(got, want) {
 				t.Fatalf("%v matches %d tombstones, and %d are found", key, len(want), len(got))
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 func joinNumbered(format, separator string, count int) string {
@@ -89,7 +90,7 @@ func TestDeletionsThatSlowWritesWaitForEarlierOnesAndOthersPass(t *testing.T) {
 	flush(t, s)
 	holdPurges(s)
 	vague := must(selector.Parse(`{id=~"(?i).*meter.*"}`))
-	for range maxTombstoneWork / patternWork {
+	for range version.MaxTombstoneWork / version.PatternWork {
 		must(apply(s, must(s.PrepareDeletion(vague, epoch, epoch))))
 	}
 	if _, err := s.PrepareDeletion(vague, epoch, epoch); !errors.Is(err, ErrBusy) {

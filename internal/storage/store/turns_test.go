@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A sluggishDisk takes half a minute for each segment, once it is told to.
@@ -20,7 +21,7 @@ type sluggishDisk struct {
 }
 
 func (d *sluggishDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if d.slow.Load() && strings.HasSuffix(name, segmentSuffix) {
+	if d.slow.Load() && strings.HasSuffix(name, version.SegmentSuffix) {
 		time.Sleep(30 * time.Second)
 	}
 	return d.FS.Create(name, category)
@@ -51,8 +52,8 @@ func TestEditsThatOutrunTheirPurgesStarveNoOtherJob(t *testing.T) {
 		flush(t, s)
 		saveDays(long, 10)
 
-		isLong := func(f *segmentFile) bool { return periodOf(f.Times).level > 0 }
-		if segments := s.view.Load().Segments; len(segments) != 4 || !isLong(segments[3]) {
+		isLong := func(f *version.SegmentFile) bool { return version.PeriodOf(f.Times).Level > 0 }
+		if segments := s.versions.Current().Segments; len(segments) != 4 || !isLong(segments[3]) {
 			t.Fatalf("there are %d segments", len(segments))
 		}
 
@@ -69,15 +70,15 @@ func TestEditsThatOutrunTheirPurgesStarveNoOtherJob(t *testing.T) {
 				check(t, sweep(s))
 			}
 		}
-		v := s.view.Load()
-		if n := len(where(v.Segments, func(f *segmentFile) bool { return f.Times.Start/day == inParts/day })); n != 1 {
+		v := s.versions.Current()
+		if n := len(version.Where(v.Segments, func(f *version.SegmentFile) bool { return f.Times.Start/day == inParts/day })); n != 1 {
 			t.Errorf("a finished day has %d segments", n)
 		}
 		if slices.ContainsFunc(v.Segments, isLong) {
 			t.Error("the segment of several days is not split")
 		}
-		if v.State.Generation == 0 || v.Dropped.len() > 0 {
-			t.Errorf("in generation %d, the tables hold %d dropped series", v.State.Generation, v.Dropped.len())
+		if v.State.Generation == 0 || v.Dropped.Len() > 0 {
+			t.Errorf("in generation %d, the tables hold %d dropped series", v.State.Generation, v.Dropped.Len())
 		}
 		if len(v.Tombstones) == 0 || v.Tombstones[0].Index <= once || len(v.Tombstones) > 10 {
 			t.Errorf("%d deletions wait, and all should be recent", len(v.Tombstones))

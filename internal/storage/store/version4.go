@@ -32,7 +32,7 @@ func (w *writer) judge(kind command.Kind) error {
 		}
 	}
 	w.numbered = numbered.Bytes()
-	w.active.replayCost += int64(len(w.ids))
+	w.active.ReplayCost += int64(len(w.ids))
 
 	var v verdict.Verdict
 	reading := Reading{givenUp: w.dropped}

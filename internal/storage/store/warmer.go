@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 const (
@@ -44,7 +45,7 @@ func (s *Store) IsWarm() bool { return !s.warmer.isCold.Load() }
 
 func (w *warmer) start(s *Store) {
 	w.store, s.cache.onCrowded = s, w.warmIfDue
-	if len(s.view.Load().Tables) > 0 {
+	if len(s.versions.Current().Tables) > 0 {
 		w.isCold.Store(true)
 		w.warmIfDue()
 	}
@@ -79,29 +80,29 @@ func (w *warmer) warmIfDue() {
 // warm loads all series, or those with the newest samples if not all fit.
 func (w *warmer) warm() error {
 	s := w.store
-	v, err := s.acquire()
+	v, err := s.versions.Acquire()
 	if err != nil {
 		return err
 	}
-	defer v.release()
-	count, isUnwanted := 0, v.isDropped
+	defer v.Release()
+	count, isUnwanted := 0, v.IsDropped
 	for _, f := range v.Tables {
 		count += int(f.Len())
 	}
-	if room := capacityOf(slotsIn(s.budget.cache())); count > room {
+	if room := capacityOf(slotsIn(s.versions.Budget.Cache())); count > room {
 		active, err := w.findActive(v, room)
 		if err != nil {
 			return err
 		}
-		count = int(active.len())
+		count = int(active.Len())
 		isUnwanted = func(number uint64) bool {
-			return number < v.State.NextNumber && !active.has(number) || v.isDropped(number)
+			return number < v.State.NextNumber && !active.Has(number) || v.IsDropped(number)
 		}
 		s.cache.forget(isUnwanted)
 	}
-	s.cache.expect(count, s.budget.cache())
+	s.cache.expect(count, s.versions.Budget.Cache())
 	for _, f := range v.Tables {
-		if err := w.load(v.generation(), f, isUnwanted); err != nil {
+		if err := w.load(v.Generation(), f, isUnwanted); err != nil {
 			return err
 		}
 	}
@@ -109,38 +110,38 @@ func (w *warmer) warm() error {
 }
 
 // findActive returns the series of so many fragments, from the segments that end last.
-func (w *warmer) findActive(v *view, fragments int) (numberSet, error) {
+func (w *warmer) findActive(v *version.View, fragments int) (version.NumberSet, error) {
 	active := roaring64.New()
 	note := func(number uint64, _ int64) {
 		if fragments--; fragments >= 0 {
 			active.Add(number)
 		}
 	}
-	newestFirst := func(a, b *segmentFile) int { return cmp.Compare(b.Times.End, a.Times.End) }
+	newestFirst := func(a, b *version.SegmentFile) int { return cmp.Compare(b.Times.End, a.Times.End) }
 	for _, f := range slices.SortedFunc(slices.Values(v.Segments), newestFirst) {
-		for pages, more := f.open().Pages(), true; more && fragments > 0; {
+		for pages, more := f.Open().Pages(), true; more && fragments > 0; {
 			var err error
 			more, err = pages.Next(note)
-			if err := cmp.Or(err, w.store.err()); err != nil {
-				return numberSet{}, err
+			if err := cmp.Or(err, w.store.versions.Err()); err != nil {
+				return version.NumberSet{}, err
 			}
 		}
 	}
-	return numberSet{active}, nil
+	return version.NumberSet{Bitmap: active}, nil
 }
 
 // load adds a table's series to the cache.
-func (w *warmer) load(generation uint64, f *tableFile, isUnwanted func(number uint64) bool) error {
+func (w *warmer) load(generation uint64, f *version.TableFile, isUnwanted func(number uint64) bool) error {
 	s, found := w.store, make([]cacheSlot, 0, warmBatch)
 	flush := func() error {
 		if !s.cache.load(generation, found) {
 			return errDroppedMeanwhile
 		}
 		found = found[:0]
-		return s.err()
+		return s.versions.Err()
 	}
-	file := table.File{Info: f.Info, Disk: f.sequential()}
-	err := file.EachID(int64(s.budget.buffer()), func(id series.ID, number uint64) error {
+	file := table.File{Info: f.Info, Disk: f.Sequential()}
+	err := file.EachID(int64(s.versions.Budget.Buffer()), func(id series.ID, number uint64) error {
 		if isUnwanted(number) {
 			return nil
 		}

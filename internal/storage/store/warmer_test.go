@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/budget"
 )
 
 // uncached counts the series from first up to end whose numbers a write would have to seek.
@@ -41,7 +42,7 @@ func TestAWarmStoreKnowsEverySeriesButTheDropped(t *testing.T) {
 		saveMinute(t, s, m, 0, meters-50, epoch)
 		flush(t, s)
 		saveMinute(t, s, m, meters-50, meters, epoch)
-		s.jobs.update(func() { s.view.Load().Tables[0].busy = true }) // so it keeps the series that is dropped
+		s.jobs.update(func() { s.versions.Current().Tables[0].Busy = true }) // so it keeps the series that is dropped
 		must(apply(s, deletion(s, meter(meters), math.MinInt64, math.MaxInt64)))
 		check(t, sweep(s))
 
@@ -59,7 +60,7 @@ func TestAStoreWithMoreSeriesThanItsCacheKeepsTheActiveOnesWarm(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const memory, active = 2 << 20, 2000
-		room := capacityOf(slotsIn(budget(memory).cache()))
+		room := capacityOf(slotsIn(budget.Budget(memory).Cache()))
 		s := newStore(t, Options{FS: vfs.NewMem(), Memory: memory})
 		saveMinute(t, s, model{}, 0, 3*room, epoch)
 		flush(t, s)
@@ -73,12 +74,12 @@ func TestAStoreWithMoreSeriesThanItsCacheKeepsTheActiveOnesWarm(t *testing.T) {
 		time.Sleep(warmEvery)
 		random := rand.New(rand.NewPCG(1, 2))
 		ids, numbers, indexes := make([]series.ID, room), make([]uint64, room), make([]int, room)
-		idle := must(s.warmer.findActive(s.view.Load(), room))
+		idle := must(s.warmer.findActive(s.versions.Current(), room))
 		idle.Flip(1, uint64(3*room))
 		for i := range ids {
 			ids[i], numbers[i], indexes[i] = series.ID{Hi: random.Uint64()}, idle.Minimum(), i
 		}
-		s.cache.put(s.view.Load().generation(), ids, numbers, indexes, s.budget.cache())
+		s.cache.put(s.versions.Current().Generation(), ids, numbers, indexes, s.versions.Budget.Cache())
 		synctest.Wait()
 		if missed := uncached(s, 0, active); missed > 0 {
 			t.Errorf("series that came and went have pushed out %d active ones", missed)

@@ -3,10 +3,11 @@ package store
 import (
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // Withdrawals returns the attempts that the entries up to Applied have withdrawn.
-func (s *Store) Withdrawals() withdrawal.List { return s.view.Load().state.Withdrawals }
+func (s *Store) Withdrawals() withdrawal.List { return s.versions.Current().Latest.Withdrawals }
 
 // PrepareWithdrawal returns the command that withdraws attempts, which withdrawal.Append has encoded.
 func (s *Store) PrepareWithdrawal(encoded []byte) ([]byte, error) {
@@ -23,7 +24,7 @@ func (s *Store) PrepareWithdrawal(encoded []byte) ([]byte, error) {
 // IsWithdrawal reports whether a command withdraws attempts.
 func IsWithdrawal(cmd []byte) bool { return command.KindOf(cmd) == command.Withdraw }
 
-func (s *state) withdraw(cmd []byte) error {
+func withdraw(s *version.State, cmd []byte) error {
 	attempts, err := command.Attempts(cmd)
 	s.Withdrawals = s.Withdrawals.With(attempts)
 	return err

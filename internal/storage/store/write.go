@@ -9,9 +9,10 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/head"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
-// What steps add to a memtable's replayCost, in live samples.
+// What steps add to a memtable's ReplayCost, in live samples.
 const (
 	keyCost        = 80
 	runCost        = 20
@@ -23,8 +24,8 @@ const (
 // Any other may fail on a file, but only before it has added a sample.
 type writer struct {
 	store   *Store
-	view    *view
-	active  *memtable
+	view    *version.View
+	active  *version.Memtable
 	index   uint64
 	replace bool
 	edit    pastEdit // of a replacement
@@ -48,18 +49,18 @@ type writerScratch struct {
 var writerScratches = sync.Pool{New: func() any { return new(writerScratch) }}
 
 func (s *Store) newWriter() (*writer, error) {
-	v, err := s.acquire()
+	v, err := s.versions.Acquire()
 	if err != nil {
 		return nil, err
 	}
 	s.touch()
-	w := &writer{store: s, view: v, active: v.active, writerScratch: writerScratches.Get().(*writerScratch)}
+	w := &writer{store: s, view: v, active: v.Active, writerScratch: writerScratches.Get().(*writerScratch)}
 	return w, nil
 }
 
 func (w *writer) close() {
-	w.active.bytes.Store(w.active.samples.Bytes() + w.active.series.Bytes() + w.active.stubBytes)
-	w.view.release()
+	w.active.Bytes.Store(w.active.Samples.Bytes() + w.active.Series.Bytes() + w.active.StubBytes)
+	w.view.Release()
 	writerScratches.Put(w.writerScratch)
 }
 
@@ -67,11 +68,11 @@ func (w *writer) apply(index uint64, cmd []byte) (Result, error) {
 	state := &w.store.machine.state
 	kind := command.KindOf(cmd)
 	w.index, w.replace = index, kind == command.Replace
-	w.active.replayCost += 1 + int64(len(cmd))/bytesPerCost
+	w.active.ReplayCost += 1 + int64(len(cmd))/bytesPerCost
 	if err := w.commands.Reset(cmd); err != nil {
 		return Result{}, err
 	}
-	w.result.Stale = w.commands.Generation != w.view.generation()
+	w.result.Stale = w.commands.Generation != w.view.Generation()
 	if !w.result.Stale {
 		err := w.numberKeys(kind == command.Accepted)
 		if err == nil && kind != command.Accepted {
@@ -83,8 +84,8 @@ func (w *writer) apply(index uint64, cmd []byte) (Result, error) {
 	}
 
 	if w.replace { // scans must see it whole or not at all
-		w.active.mu.Lock()
-		defer w.active.mu.Unlock()
+		w.active.Mu.Lock()
+		defer w.active.Mu.Unlock()
 		w.edit = pastReplacement(index)
 	}
 	if !w.result.Stale {
@@ -93,7 +94,7 @@ func (w *writer) apply(index uint64, cmd []byte) (Result, error) {
 		}
 	}
 	if w.replace {
-		state.LastEdit, w.active.edit = index, index
+		state.LastEdit, w.active.Edit = index, index
 		w.store.recentEdits.add(w.edit)
 	}
 	return w.result, nil
@@ -107,7 +108,7 @@ func (w *writer) numberKeys(areNew bool) error {
 	}
 	w.ids = w.ids[:0]
 	for _, key := range keys {
-		w.ids = append(w.ids, s.hasher.ID(key))
+		w.ids = append(w.ids, s.versions.Hasher.ID(key))
 	}
 	numbers := slices.Grow(w.commands.Numbers, len(keys))[:len(keys)]
 	if areNew {
@@ -122,15 +123,15 @@ func (w *writer) numberKeys(areNew bool) error {
 			added = append(added, i)
 		}
 	}
-	s.cache.put(w.view.generation(), w.ids, numbers, added, s.budget.cache())
+	s.cache.put(w.view.Generation(), w.ids, numbers, added, s.versions.Budget.Cache())
 	w.commands.Numbers = numbers
 	return nil
 }
 
 func (w *writer) addSeries(id series.ID, key series.Key) (number uint64) {
-	number = w.active.series.Add(id, key)
+	number = w.active.Series.Add(id, key)
 	w.store.machine.state.NextNumber = number + 1
-	w.active.replayCost += keyCost
+	w.active.ReplayCost += keyCost
 	return number
 }
 
@@ -149,7 +150,7 @@ func (w *writer) addItems() error {
 		for i := range items {
 			w.numbers[i] = items[i].Number
 		}
-		w.active.samples.Warm(w.numbers[:len(items)], false)
+		w.active.Samples.Warm(w.numbers[:len(items)], false)
 		if err := w.addWarm(items); err != nil {
 			return err
 		}
@@ -158,8 +159,8 @@ func (w *writer) addItems() error {
 
 func (w *writer) addWarm(items []command.Item) (err error) {
 	if !w.replace {
-		w.active.mu.Lock()
-		defer w.active.mu.Unlock()
+		w.active.Mu.Lock()
+		defer w.active.Mu.Unlock()
 	}
 	for len(items) > 0 && err == nil {
 		items, err = w.addFirst(items)
@@ -176,12 +177,12 @@ func (w *writer) addFirst(items []command.Item) (rest []command.Item, _ error) {
 	for n < len(items) && items[n].Value != nil && uint64(items[n].Time-day) < uint64(chunk.Window) {
 		n++
 	}
-	w.active.replayCost += int64(n)
+	w.active.ReplayCost += int64(n)
 	w.count(day, n)
 	for i := 0; w.replace && i < n; i++ {
 		w.edit.include(items[i].Number, items[i].Time, items[i].Time)
 	}
-	return items[n:], w.active.samples.AddSamples(items[:n], &w.head)
+	return items[n:], w.active.Samples.AddSamples(items[:n], &w.head)
 }
 
 func (w *writer) addRunItem(number uint64, run batch.Run) error {
@@ -189,7 +190,7 @@ func (w *writer) addRunItem(number uint64, run batch.Run) error {
 	if err != nil {
 		return err
 	}
-	w.active.replayCost += runCost + int64(samples.Len())/samplesPerCost
+	w.active.ReplayCost += runCost + int64(samples.Len())/samplesPerCost
 	return w.addRun(number, samples, run.Chunk())
 }
 
@@ -199,14 +200,14 @@ func (w *writer) addRun(number uint64, samples chunk.Samples, encoded []byte) er
 	if w.replace {
 		w.edit.include(number, samples.Times[0], samples.Times[samples.Len()-1])
 	}
-	return w.active.samples.AddRun(number, samples, encoded, &w.head)
+	return w.active.Samples.AddRun(number, samples, encoded, &w.head)
 }
 
 func (w *writer) count(t int64, samples int) {
-	w.active.days.add(t, int64(samples))
-	w.store.machine.recent.add(t, int64(samples))
+	w.active.Days.Add(t, int64(samples))
+	w.store.machine.recent.Add(t, int64(samples))
 	w.store.machine.changes.noteSample(w.index, t)
 	if w.replace {
-		w.active.replacements.add(w.index, t)
+		w.active.Replacements.Add(w.index, t)
 	}
 }

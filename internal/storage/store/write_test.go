@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 func TestPrepareAsksOnlyForTheKeysThatItLacks(t *testing.T) {
@@ -41,7 +42,7 @@ func TestPrepareAsksOnlyForTheKeysThatItLacks(t *testing.T) {
 }
 
 func TestPrepareRefusesBadInput(t *testing.T) {
-	twoShards := Identity{Cluster: testID.Cluster, Shards: 2, Shard: numbered(0).Shard(2)}
+	twoShards := version.Identity{Cluster: testID.Cluster, Shards: 2, Shard: numbered(0).Shard(2)}
 	fs := vfs.NewMem()
 	check(t, Format(fs, testDir, twoShards))
 	s := must(Open(testDir, twoShards, Options{FS: fs}))
@@ -128,7 +129,7 @@ func TestAnItemNeverOvertakesADeferredOne(t *testing.T) {
 func TestLiveWritesReadNoSegment(t *testing.T) {
 	t.Parallel()
 	const count = 6000
-	metered, m := &meteredDisk{FS: vfs.NewMem(), suffix: segmentSuffix}, model{}
+	metered, m := &meteredDisk{FS: vfs.NewMem(), suffix: version.SegmentSuffix}, model{}
 	s := newStore(t, Options{FS: metered})
 	future := evenly(epoch+36500*day, 1, 1, 1)
 	save(t, s, numbered(count), future)
@@ -155,7 +156,7 @@ func TestLiveWritesReadNoSegment(t *testing.T) {
 func TestSamplesFarAheadCostOtherSeriesNothing(t *testing.T) {
 	t.Parallel()
 	const count = 2000
-	metered, m := &meteredDisk{FS: vfs.NewMem(), suffix: segmentSuffix}, model{}
+	metered, m := &meteredDisk{FS: vfs.NewMem(), suffix: version.SegmentSuffix}, model{}
 	s := newStore(t, Options{FS: metered})
 	ahead := func(at int64) { saveMinute(t, s, m, count, count+1, at+3650*day) }
 	ahead(epoch) // while the store knows no other series
@@ -181,7 +182,7 @@ func TestABackfillOfDaysInRandomOrderReadsLittle(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
 	const count, days = 50, 2000
-	metered, m := &meteredDisk{FS: vfs.NewMem(), suffix: segmentSuffix}, model{}
+	metered, m := &meteredDisk{FS: vfs.NewMem(), suffix: version.SegmentSuffix}, model{}
 	s := newStore(t, Options{FS: metered})
 	var pages int64
 	for part := range slices.Chunk(rand.New(rand.NewPCG(1, 2)).Perm(count*days), count*days/10) {
@@ -224,16 +225,16 @@ func TestARepeatOfASealedSampleTakesOneReadAndNoRoom(t *testing.T) {
 				must(apply(s, deletion(s, hindrance, epoch, epoch+day)))
 				check(t, s.Flush(t.Context()))
 			}
-			limit, _ := s.memtableLimits(s.view.Load())
+			limit, _ := s.memtableLimits(s.versions.Current())
 			saveMinute(t, s, m, 0, count, epoch)
 			metered.pages.Store(0)
 			saveMinute(t, s, m, 0, count, epoch+minute)
-			v := s.view.Load()
+			v := s.versions.Current()
 			if reads := metered.pages.Load(); reads != count || hindrance != "" && len(v.Tombstones) == 0 {
 				t.Errorf("%d repeats took %d reads, beside %d tombstones", count, reads, len(v.Tombstones))
 			}
-			if now, _ := s.memtableLimits(v); now != limit || v.active.samples.Len() > 0 || v.active.replayCost > count/100 {
-				t.Errorf("repeats have brought the seal forward: a limit of %d for %d, and a cost of %d", now, limit, v.active.replayCost)
+			if now, _ := s.memtableLimits(v); now != limit || v.Active.Samples.Len() > 0 || v.Active.ReplayCost > count/100 {
+				t.Errorf("repeats have brought the seal forward: a limit of %d for %d, and a cost of %d", now, limit, v.Active.ReplayCost)
 			}
 		})
 	}
@@ -250,7 +251,7 @@ func TestApplyingAVerdictReadsNoFile(t *testing.T) {
 	s = openStore(t, Options{FS: metered})
 	metered.pages.Store(0)
 	must(apply(s, v.Command(true)))
-	if pages, added := metered.pages.Load(), s.view.Load().active.days.total; pages > 0 || added != 31 {
+	if pages, added := metered.pages.Load(), s.versions.Current().Active.Days.Total; pages > 0 || added != 31 {
 		t.Errorf("it has read %d pages, and added %d samples", pages, added)
 	}
 }

@@ -1,4 +1,4 @@
-package store
+package version
 
 import (
 	"cmp"
@@ -11,7 +11,7 @@ import (
 )
 
 // openFile gives f its handle.
-func (s *Store) openFile(f file) error {
+func (s *Set) openFile(f File) error {
 	random, err := s.openDescriptor(f, vfs.RandomReadsOption)
 	if err != nil {
 		return err
@@ -28,34 +28,34 @@ func (s *Store) openFile(f file) error {
 
 // openDespiteDamage is openFile, but a damaged file gets a handle whose reads fail:
 // for good if it is missing, and otherwise for as long as it cannot be opened.
-func (s *Store) openDespiteDamage(f file) error {
+func (s *Set) openDespiteDamage(f File) error {
 	damage := s.openFile(f)
-	if !errors.Is(damage, ErrCorrupt) {
+	if !errors.Is(damage, disk.ErrCorrupt) {
 		return damage
 	}
-	path := s.filePath(f.Number, f.suffix)
-	_, err := s.fs.Stat(path)
+	path := s.FilePath(f.Number, f.Suffix)
+	_, err := s.FS.Stat(path)
 	standIn := func(opts ...vfs.OpenOption) *disk.File {
 		if errors.Is(err, os.ErrNotExist) {
 			return &disk.File{Path: path}
 		}
-		return disk.OpenLate(path, f.start+f.extent.Size, func() (*disk.File, error) { return s.openDescriptor(f, opts...) })
+		return disk.OpenLate(path, f.start+f.Extent.Size, func() (*disk.File, error) { return s.openDescriptor(f, opts...) })
 	}
 	s.setHandle(f, standIn(vfs.RandomReadsOption), standIn())
 	f.openErr = damage
 	return nil
 }
 
-func (s *Store) openDescriptor(f file, opts ...vfs.OpenOption) (*disk.File, error) {
-	opened, err := disk.Open(s.fs, s.filePath(f.Number, f.suffix), opts...)
+func (s *Set) openDescriptor(f File, opts ...vfs.OpenOption) (*disk.File, error) {
+	opened, err := disk.Open(s.FS, s.FilePath(f.Number, f.Suffix), opts...)
 	// A copy of a segment lacks the front that had moved by then.
-	if end := f.start + f.extent.Size; err == nil && f.extent.Size <= opened.Size && opened.Size < end {
+	if end := f.start + f.Extent.Size; err == nil && f.Extent.Size <= opened.Size && opened.Size < end {
 		opened = opened.EndingAt(end)
 	}
 	return opened, err
 }
 
-func (s *Store) setHandle(f file, random, bulk *disk.File) {
+func (s *Set) setHandle(f File, random, bulk *disk.File) {
 	sequential := cmp.Or(bulk, random)
-	f.handle = &handle{disk: random, bulk: bulk, whole: sequential.EndingAt(max(sequential.Size-f.start, 0)), openArchive: s.openArchive}
+	f.Handle = &Handle{Disk: random, bulk: bulk, whole: sequential.EndingAt(max(sequential.Size-f.start, 0)), OpenArchive: s.OpenArchive}
 }

@@ -1,4 +1,4 @@
-package store
+package version
 
 import (
 	"slices"
@@ -6,18 +6,19 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 )
 
-// dayCounts finds the days that hold a large share of some samples, in fixed memory. It is Misra
+// DayCounts finds the days that hold a large share of some samples, in fixed memory. It is Misra
 // and Gries's summary: a count is too low by at most a seventeenth of the total.
-type dayCounts struct {
+type DayCounts struct {
 	counters [16]dayCount
 	last     int // the counter used last
-	total    int64
+	Total    int64
 }
 
 type dayCount struct{ start, samples int64 }
 
-func (d *dayCounts) add(t, samples int64) {
-	d.total += samples
+// Add counts samples of the day that holds t.
+func (d *DayCounts) Add(t, samples int64) {
+	d.Total += samples
 	if c := &d.counters[d.last]; uint64(t-c.start) < uint64(chunk.Window) {
 		c.samples += samples
 		return
@@ -43,10 +44,10 @@ func (d *dayCounts) add(t, samples int64) {
 	}
 }
 
-// above returns the starts of the days with over one sample in share, in order.
-func (d *dayCounts) above(share int64) (days []int64) {
+// Above returns the starts of the days with over one sample in share, in order.
+func (d *DayCounts) Above(share int64) (days []int64) {
 	for _, c := range &d.counters {
-		if c.samples*share > d.total {
+		if c.samples*share > d.Total {
 			days = append(days, c.start)
 		}
 	}
@@ -54,22 +55,25 @@ func (d *dayCounts) above(share int64) (days []int64) {
 	return days
 }
 
-// addAll adds what another has counted.
-func (d *dayCounts) addAll(other *dayCounts) {
-	total := d.total + other.total
+// AddAll adds what another has counted.
+func (d *DayCounts) AddAll(other *DayCounts) {
+	total := d.Total + other.Total
 	for _, c := range &other.counters {
-		d.add(c.start, c.samples)
+		d.Add(c.start, c.samples)
 	}
-	d.total = total
+	d.Total = total
 }
 
-// scattered reports whether over a quarter of the samples lie outside the days with many.
-func (d *dayCounts) scattered() bool {
-	rest := d.total
+// Scattered reports whether over a quarter of the samples lie outside the days with many.
+func (d *DayCounts) Scattered() bool {
+	rest := d.Total
 	for _, c := range &d.counters {
-		if c.samples*busyShare > d.total {
+		if c.samples*BusyShare > d.Total {
 			rest -= c.samples
 		}
 	}
-	return rest*4 > d.total
+	return rest*4 > d.Total
 }
+
+// BusyShare says which days are being written: those that take over one sample in so many.
+const BusyShare = 16

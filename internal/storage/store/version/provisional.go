@@ -1,4 +1,4 @@
-package store
+package version
 
 import (
 	"slices"
@@ -12,40 +12,40 @@ import (
 // Meanwhile the manifest keeps the damaged segment's record and which parts were supplied, and no merge mixes the new one with others.
 // A purge may rewrite it, so that a full disk can still free its day. journal/provisional-mends.md has the alternatives.
 
-// A provisionalMend is what it takes to undo a mend that may show the entries up to Until.
-type provisionalMend struct {
+// A ProvisionalMend is what it takes to undo a mend that may show the entries up to Until.
+type ProvisionalMend struct {
 	Until   uint64
-	Damaged segmentFile // without a file
-	Patches patches     `json:",omitempty"`
+	Damaged SegmentFile // without a file
+	Patches Patches     `json:",omitempty"`
 }
 
-// noteMendAhead records that outputs take the place of damaged, and may show the entries up to reach.
-func (c *contents) noteMendAhead(damaged *segmentFile, outputs []*segmentFile, supplied patches, reach uint64) {
+// NoteMendAhead records that outputs take the place of damaged, and may show the entries up to reach.
+func (c *Contents) NoteMendAhead(damaged *SegmentFile, outputs []*SegmentFile, supplied Patches, reach uint64) {
 	c.Mended = max(c.Mended, reach)
 	if reach <= c.State.Index {
 		return
 	}
-	kept := c.recordOf(damaged)
+	kept := c.RecordOf(damaged)
 	if damaged.Provisional <= c.State.Index {
 		kept.MendOf = damaged.Number
 	}
 	for _, out := range outputs {
 		out.Provisional, out.MendOf = max(out.Provisional, reach), kept.MendOf
 	}
-	c.ProvisionalMends = append(slices.Clip(c.ProvisionalMends), &provisionalMend{reach, kept, supplied.beyond(c.State.Index)})
+	c.ProvisionalMends = append(slices.Clip(c.ProvisionalMends), &ProvisionalMend{reach, kept, supplied.Beyond(c.State.Index)})
 }
 
-// recordOf returns what stands for f once its file is gone.
-func (c *contents) recordOf(f *segmentFile) segmentFile {
-	kept := segmentFile{Info: f.Info, Provisional: f.Provisional, MendOf: f.MendOf}
+// RecordOf returns what stands for f once its file is gone.
+func (c *Contents) RecordOf(f *SegmentFile) SegmentFile {
+	kept := SegmentFile{Info: f.Info, Provisional: f.Provisional, MendOf: f.MendOf}
 	kept.Sum, kept.Moved = 0, segment.Front{} // later edits may have made an exact copy wrong
-	if len(c.shadowedBy(f)) > 0 {
-		kept.replacements = f.replacements
+	if len(c.ShadowedBy(f)) > 0 {
+		kept.Replacements = f.Replacements
 	}
 	return kept
 }
 
 // settleMends forgets the records that are no longer needed.
-func (c *contents) settleMends() {
-	c.ProvisionalMends = where(c.ProvisionalMends, func(p *provisionalMend) bool { return p.Until > c.State.Index })
+func (c *Contents) settleMends() {
+	c.ProvisionalMends = Where(c.ProvisionalMends, func(p *ProvisionalMend) bool { return p.Until > c.State.Index })
 }

@@ -1,4 +1,4 @@
-package store
+package version
 
 import (
 	"errors"
@@ -10,27 +10,27 @@ import (
 type debris struct {
 	mu sync.Mutex
 	// unsure files are named by a manifest that may have reached the disk. They can go once a later one has.
-	unsure []file
+	unsure []File
 	// unremoved has the paths whose removal has failed.
 	unremoved []string
 }
 
-func (d *debris) addUnsure(files []file) {
+func (d *debris) addUnsure(files []File) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.unsure = append(d.unsure, files...)
 }
 
-func (d *debris) takeUnsure() (files []file) {
+func (d *debris) takeUnsure() (files []File) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	files, d.unsure = d.unsure, nil
 	return files
 }
 
-// discard removes a file that no manifest names. If that fails, each tick tries again.
-func (s *Store) discard(path string) (isGone bool) {
-	if err := s.fs.Remove(path); err == nil || errors.Is(err, os.ErrNotExist) {
+// Discard removes a file that no manifest names. If that fails, each tick tries again.
+func (s *Set) Discard(path string) (isGone bool) {
+	if err := s.FS.Remove(path); err == nil || errors.Is(err, os.ErrNotExist) {
 		return true
 	}
 	s.debris.mu.Lock()
@@ -39,20 +39,21 @@ func (s *Store) discard(path string) (isGone bool) {
 	return false
 }
 
-func (s *Store) discardAll(files []file) {
+// DiscardAll removes files that no manifest names.
+func (s *Set) DiscardAll(files []File) {
 	for _, f := range files {
-		s.discard(s.filePath(f.Number, f.suffix))
+		s.Discard(s.FilePath(f.Number, f.Suffix))
 	}
 }
 
-// retryDiscards reports whether any file is still left.
-func (s *Store) retryDiscards() (remain bool) {
+// RetryDiscards reports whether any file is still left.
+func (s *Set) RetryDiscards() (remain bool) {
 	s.debris.mu.Lock()
 	paths := s.debris.unremoved
 	s.debris.unremoved = nil
 	s.debris.mu.Unlock()
 	for _, path := range paths {
-		remain = !s.discard(path) || remain
+		remain = !s.Discard(path) || remain
 	}
 	return remain
 }

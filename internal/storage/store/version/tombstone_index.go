@@ -1,4 +1,4 @@
-package store
+package version
 
 import (
 	"bytes"
@@ -97,7 +97,7 @@ type choice struct {
 	tombstone int32
 }
 
-func newTombstoneIndex(all []*tombstone) *tombstoneIndex {
+func newTombstoneIndex(all []*Tombstone) *tombstoneIndex {
 	// A clue that many selectors give, such as a metric's name, would leave many to try.
 	type clue struct {
 		label string

@@ -1,4 +1,4 @@
-package store
+package read
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A window is some whole days, and the segments that may hold them. A reader takes a series through one
@@ -23,7 +24,7 @@ type windows []window
 // cuts mostly share one. Beyond manySegments most days are one segment, and each gets a window of its own.
 const segmentsPerWindow, manySegments = 6, 24
 
-func newWindows(segments []*segmentFile) (all windows) {
+func newWindows(segments []*version.SegmentFile) (all windows) {
 	byStart := make([]int32, len(segments))
 	for i := range byStart {
 		byStart[i] = int32(i)

@@ -1,4 +1,4 @@
-package store
+package read
 
 import (
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -10,37 +10,37 @@ import (
 // wideReadAheadBytes lets a cursor read 16 KiB of chunks at once, which are a day of about ten series.
 const wideReadAheadBytes = 22 << 10
 
-// widen borrows for a reader of more segments than ScanBytes is made for. It takes each series through all of them,
+// Widen borrows for a reader of more segments than ScanBytes is made for. It takes each series through all of them,
 // so a cursor that cannot keep its page reads that again for every series. The pages come first, and then reading ahead.
-func (r *reader) widen(req *stream.Scan) {
+func (r *Reader) Widen(req *stream.Scan) {
 	var pages, ahead int64
-	for _, f := range r.segments {
+	for _, f := range r.Segments {
 		pages += int64(2*f.CursorBytes() + segment.IdleCursorBytes) // used buffers may be twice as large
-		if req.Content == stream.Samples && f.isLocal() {
-			ahead += max(wideReadAheadBytes-f.readAhead, 0)
+		if req.Content == stream.Samples && f.IsLocal() {
+			ahead += max(wideReadAheadBytes-f.ReadAhead, 0)
 		}
 	}
-	if pages = max(pages-cursorBytes, 0); pages+ahead == 0 || req.Borrow == nil {
+	if pages = max(pages-CursorBytes, 0); pages+ahead == 0 || req.Borrow == nil {
 		return
 	}
 	lent := req.Borrow(pages + ahead)
-	r.cursors.Grow(int(min(lent, pages)))
-	for _, f := range r.segments {
-		f.readAhead += max(lent-pages, 0) / int64(len(r.segments))
+	r.Cursors.Grow(int(min(lent, pages)))
+	for _, f := range r.Segments {
+		f.ReadAhead += max(lent-pages, 0) / int64(len(r.Segments))
 	}
 }
 
 // warmAfter prepares the windows after one. Between two series, the cursors of many days drop out of the processor's cache.
-func (r *reader) warmAfter(index int) {
+func (r *Reader) warmAfter(index int) {
 	const batch = segment.WarmCursors
-	if len(r.windows) <= batch {
+	if len(r.Windows) <= batch {
 		return
 	}
 	var room [batch]*segment.Cursor
 	cursorsOf := func(count int) []*segment.Cursor {
 		cursors := room[:0]
-		for _, w := range r.windows[index+1 : min(index+1+count, len(r.windows))] {
-			if c := r.segments[w.segments[0]].cursor; c != nil {
+		for _, w := range r.Windows[index+1 : min(index+1+count, len(r.Windows))] {
+			if c := r.Segments[w.segments[0]].Cursor; c != nil {
 				cursors = append(cursors, c)
 			}
 		}
@@ -57,24 +57,24 @@ func (r *reader) warmAfter(index int) {
 // coldAfterWindows is how many of its windows tell whether a wide scan's first series comes from the disk.
 const coldAfterWindows = 3
 
-// prefetchFirst asks for all the rest of that series at once, if so. Later series have the walk's batches.
+// PrefetchFirst asks for all the rest of that series at once, if so. Later series have the walk's batches.
 // It reports whether it has turned the reader away from the series.
-func (w *walk) prefetchFirst() (bool, error) {
-	r := w.reader
+func (w *Walk) PrefetchFirst() (bool, error) {
+	r := w.Reader
 	if w.passed > 0 || w.hasJudgedFirst || r.window < coldAfterWindows {
 		return false, nil
 	}
 	if w.hasJudgedFirst = true; !r.cold() {
 		return false, nil
 	}
-	defer r.rewind()
-	for _, f := range r.segments {
-		root := tree.Prefetcher{File: f.disk}
+	defer r.Rewind()
+	for _, f := range r.Segments {
+		root := tree.Prefetcher{File: f.Disk}
 		root.Add(f.Directory.Block)
 		root.Flush()
 	}
 	w.coldBatches = maxColdBatches
-	first := []table.Row{w.row}
+	first := []table.Row{w.Row}
 	if err := w.prefetchPages(first); err != nil {
 		return true, err
 	}

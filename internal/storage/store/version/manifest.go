@@ -1,4 +1,4 @@
-package store
+package version
 
 import (
 	"bufio"
@@ -26,21 +26,22 @@ import (
 // Version 5 does the same for cuts and stubs.
 const (
 	FormatVersion = 5
-	oldestFormat  = 2
+	OldestFormat  = 2
 )
 
-const manifestMagic = "sluice store\n"
+// ManifestMagic begins each copy of a manifest.
+const ManifestMagic = "sluice store\n"
 
-// A manifest names the files that make up the store. Any other is debris.
-type manifest struct {
+// A Manifest names the files that make up the store. Any other is debris.
+type Manifest struct {
 	Identity Identity
-	contents
+	Contents
 }
 
-// encode returns the manifest twice over, so that it survives a damaged block. A last checksum covers both copies.
+// Encode returns the manifest twice over, so that it survives a damaged block. A last checksum covers both copies.
 // The first release checks that one before it reads the version, and would otherwise take a newer store for damaged.
-func (m *manifest) encode() ([]byte, error) {
-	out := bytes.NewBuffer(binary.LittleEndian.AppendUint32([]byte(manifestMagic), m.Version))
+func (m *Manifest) Encode() ([]byte, error) {
+	out := bytes.NewBuffer(binary.LittleEndian.AppendUint32([]byte(ManifestMagic), m.Version))
 	var err error
 	if m.Version >= 3 {
 		w := deflaters.Get().(*flate.Writer)
@@ -65,7 +66,7 @@ func sealTwice(text []byte) []byte {
 // padManifest returns an encoded manifest of at least size bytes. No release reads past the end of a copy's JSON.
 // The padding is random, so that equal manifests make files that differ.
 func padManifest(data []byte, size int) []byte {
-	once, _ := halves(data)
+	once, _ := ManifestHalves(data)
 	padding := make([]byte, max(size-len(data)+1, 0)/2)
 	rand.Read(padding)
 	return sealTwice(slices.Concat(once[:len(once)-disk.ChecksumBytes], padding))
@@ -77,7 +78,7 @@ const manifestCopies = 2
 const segmentsField, tombstonesField = "Segments", "Tombstones"
 
 // writeJSON writes the segments and the tombstones one at a time. They may have many megabytes, which package json would hold several times over.
-func (m manifest) writeJSON(w io.Writer) error {
+func (m Manifest) writeJSON(w io.Writer) error {
 	out, segments, tombstones := bufio.NewWriter(w), m.Segments, m.Tombstones // it keeps the first error for Flush
 	m.Segments, m.Tombstones = nil, nil
 	rest, err := json.Marshal(&m)
@@ -108,16 +109,16 @@ func writeArray[T any](out *bufio.Writer, field string, all []*T) error {
 }
 
 // readJSON reads them one at a time too.
-func (m *manifest) readJSON(r io.Reader) error {
+func (m *Manifest) readJSON(r io.Reader) error {
 	in, rest := json.NewDecoder(r), make(map[string]json.RawMessage)
 	_, err := in.Token()
 	for err == nil && in.More() {
 		var name json.Token
 		switch name, err = in.Token(); {
 		case name == segmentsField:
-			m.Segments, err = readArray[segmentFile](in)
+			m.Segments, err = readArray[SegmentFile](in)
 		case name == tombstonesField:
-			m.Tombstones, err = readArray[tombstone](in)
+			m.Tombstones, err = readArray[Tombstone](in)
 		case err == nil:
 			var value json.RawMessage
 			err = in.Decode(&value)
@@ -146,29 +147,29 @@ func readArray[T any](in *json.Decoder) (all []*T, _ error) {
 	return all, err
 }
 
-// halves returns the two copies in a manifest that has its right size.
-func halves(data []byte) (first, second []byte) {
+// ManifestHalves returns the two copies in a manifest that has its right size.
+func ManifestHalves(data []byte) (first, second []byte) {
 	size := max(0, len(data)-disk.ChecksumBytes) / 2
 	return data[:size], data[size : 2*size]
 }
 
-// isWholeManifest reports whether data is as encode has made it.
-func isWholeManifest(data []byte) bool {
+// IsWholeManifest reports whether data is as encode has made it.
+func IsWholeManifest(data []byte) bool {
 	_, intact := disk.Unseal(data)
-	return intact && bytes.Equal(halves(data))
+	return intact && bytes.Equal(ManifestHalves(data))
 }
 
 // intactCopies yields the copies that match their checksums, without those.
 // If the file has been cut or has grown, only the checksum shows where a copy ends.
 func intactCopies(data []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		first, second := halves(data)
+		first, second := ManifestHalves(data)
 		for _, sealed := range [][]byte{first, second} {
 			if text, intact := disk.Unseal(sealed); intact && !yield(text) {
 				return
 			}
 		}
-		magic := []byte(manifestMagic)
+		magic := []byte(ManifestMagic)
 		for _, start := range []int{0, max(0, bytes.LastIndex(data, magic))} {
 			for text := range disk.SealedPrefixes(data[start:]) {
 				if !yield(text) {
@@ -179,16 +180,17 @@ func intactCopies(data []byte) iter.Seq[[]byte] {
 	}
 }
 
-func decodeManifest(path string, data []byte) (*manifest, error) {
+// DecodeManifest reads the first intact copy in data. The path is for its errors.
+func DecodeManifest(path string, data []byte) (*Manifest, error) {
 	damage := disk.Corrupt(path, "wrong checksum or header")
 	for text := range intactCopies(data) {
-		text, known := bytes.CutPrefix(text, []byte(manifestMagic))
+		text, known := bytes.CutPrefix(text, []byte(ManifestMagic))
 		if !known || len(text) < 4 {
 			continue
 		}
 		version := binary.LittleEndian.Uint32(text)
 		switch {
-		case version < oldestFormat:
+		case version < OldestFormat:
 			return nil, fmt.Errorf("%w: %s has format %d", ErrOlderFormat, path, version)
 		case version > FormatVersion:
 			return nil, fmt.Errorf("%w: %s has format %d, and this program reads up to %d",
@@ -198,7 +200,7 @@ func decodeManifest(path string, data []byte) (*manifest, error) {
 		if version >= 3 {
 			body = flate.NewReader(body)
 		}
-		m := &manifest{contents: contents{Version: version}}
+		m := &Manifest{Contents: Contents{Version: version}}
 		if err := m.readJSON(body); err != nil {
 			damage = disk.Corrupt(path, "%v", err)
 			continue // a part of a copy may match by chance

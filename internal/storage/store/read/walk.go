@@ -1,4 +1,4 @@
-package store
+package read
 
 import (
 	"kestrelgrid.example/sluice/internal/base/reuse"
@@ -8,20 +8,21 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
-// A walk goes through the table for a reader. It looks ahead if that lets the next series be fetched
+// A Walk goes through the table for a reader. It looks ahead if that lets the next series be fetched
 // together: from the disk while the reader waits for that, or from a large memtable into the cache.
 //
 // For the disk it keeps three batches of series under way. While the first is read, the kernel fetches
 // the chunks of the second and the pages of the third, which name its chunks.
-type walk struct {
-	rows     table.Merged
-	reader   *reader
-	req      *stream.Scan  // says which series and chunks the reader needs
+type Walk struct {
+	Rows     table.Merged
+	Reader   *Reader
+	Req      *stream.Scan  // says which series and chunks the reader needs
 	flushing chan struct{} // holds a token for each flush under way
 
-	row     table.Row
+	Row     table.Row
 	ahead   []table.Row // the rest of the first batch
 	batches [3]rowBatch
 	wanted  []focusedSeries // scratch for ask
@@ -31,11 +32,11 @@ type walk struct {
 	// coldBatches is how many more batches are prefetched. Prefetched reads never wait,
 	// so only by stopping can the walk find out whether the disk is still cold.
 	coldBatches int
-	// isStepwise says that each series decides which is wanted next, so none is worth prefetching.
-	isStepwise bool
+	// IsStepwise says that each series decides which is wanted next, so none is worth prefetching.
+	IsStepwise bool
 	// isRowUnused has the next batch begin with the table's current row.
 	isRowUnused    bool
-	hasJudgedFirst bool // see prefetchFirst
+	hasJudgedFirst bool // see PrefetchFirst
 }
 
 // A rowBatch is some series, with their keys.
@@ -62,13 +63,13 @@ const announcedPerWait = 16
 // maxColdBatches is how long a walk trusts that the disk is cold.
 const maxColdBatches = 32
 
-var idleWalks reuse.Pool[walk]
+var idleWalks reuse.Pool[Walk]
 
-// newWalk returns a walk for the reader of a request.
-func newWalk(r *reader, req *stream.Scan) *walk {
+// NewWalk returns a walk for the reader of a request.
+func NewWalk(r *Reader, req *stream.Scan) *Walk {
 	w := idleWalks.Take()
-	*w = walk{
-		reader: r, req: req, recodes: r.union.Recodes,
+	*w = Walk{
+		Reader: r, Req: req, recodes: r.Union.Recodes,
 		batches: w.batches, wanted: w.wanted,
 	}
 	for i := range w.batches {
@@ -77,26 +78,28 @@ func newWalk(r *reader, req *stream.Scan) *walk {
 	return w
 }
 
-// close leaves the memory of w, its cursors and its reader to other walks. It is optional.
-func (w *walk) close() {
-	w.rows.Close()
-	w.reader.close()
+// Close leaves the memory of w, its cursors and its reader to other walks. It is optional.
+func (w *Walk) Close() {
+	w.Rows.Close()
+	w.Reader.Close()
 	idleWalks.Put(w)
 }
 
-func (w *walk) seek(parts []table.Cursor, from, through series.Key) error {
-	err := w.rows.Seek(parts, from, through)
-	w.row = w.rows.Row()
+// Seek starts at the first series from one key through another. An empty key is no bound.
+func (w *Walk) Seek(parts []table.Cursor, from, through series.Key) error {
+	err := w.Rows.Seek(parts, from, through)
+	w.Row = w.Rows.Row()
 	return err
 }
 
-// startBatch follows seek. It has the first series fetched with those after it, and not alone.
-func (w *walk) startBatch() error {
+// StartBatch follows seek. It has the first series fetched with those after it, and not alone.
+func (w *Walk) StartBatch() error {
 	w.isRowUnused = true
-	return w.next()
+	return w.Next()
 }
 
-func (w *walk) next() error {
+// Next moves to the next series. After the last, Row has no key.
+func (w *Walk) Next() error {
 	w.passed++
 	if len(w.ahead) == 0 {
 		if err := w.lookAhead(); err != nil {
@@ -104,22 +107,22 @@ func (w *walk) next() error {
 		}
 	}
 	if len(w.ahead) == 0 {
-		err := w.rows.Next()
-		w.row = w.rows.Row()
+		err := w.Rows.Next()
+		w.Row = w.Rows.Row()
 		return err
 	}
 	if w.warmed == 0 {
 		w.warmed = min(len(w.ahead), head.WarmSeries)
-		w.reader.warm(w.ahead[:w.warmed])
+		w.Reader.warm(w.ahead[:w.warmed])
 	}
-	w.row, w.ahead = w.ahead[0], w.ahead[1:]
+	w.Row, w.ahead = w.ahead[0], w.ahead[1:]
 	w.warmed--
 	return nil
 }
 
 // lookAhead sets w.ahead to the next batch, if there is one.
-func (w *walk) lookAhead() error {
-	if w.reader.cold() && !w.isStepwise {
+func (w *Walk) lookAhead() error {
+	if w.Reader.cold() && !w.IsStepwise {
 		w.coldBatches = maxColdBatches
 	}
 	first, second, third := &w.batches[0], &w.batches[1], &w.batches[2]
@@ -136,21 +139,21 @@ func (w *walk) lookAhead() error {
 	var err error
 	switch {
 	case len(first.rows) > 0:
-	case w.reader.hasDense:
+	case w.Reader.HasDense:
 		err = w.fill(first, batchSeries)
-	case len(w.reader.large) > 0:
+	case len(w.Reader.large) > 0:
 		err = w.fill(first, min(w.passed/2, head.WarmSeries)) // many scans are closed after a few series
 	}
 	if w.ahead = first.rows; err != nil {
 		return err
 	}
-	return w.reader.expect(first.rows)
+	return w.Reader.expect(first.rows)
 }
 
 // prefetch asks for the chunks of second, and fills third and asks for its pages.
-func (w *walk) prefetch(second, third *rowBatch) error {
-	r := w.reader
-	defer r.rewind()
+func (w *Walk) prefetch(second, third *rowBatch) error {
+	r := w.Reader
+	defer r.Rewind()
 	if err := w.prefetchChunks(second.rows); err != nil {
 		return err
 	}
@@ -158,7 +161,7 @@ func (w *walk) prefetch(second, third *rowBatch) error {
 		return nil
 	}
 	w.coldBatches--
-	if err := w.fill(third, min(batchSeries, 1+batchReads/len(r.segments))); err != nil {
+	if err := w.fill(third, min(batchSeries, 1+batchReads/len(r.Segments))); err != nil {
 		return err
 	}
 	err := w.prefetchPages(third.rows)
@@ -168,40 +171,40 @@ func (w *walk) prefetch(second, third *rowBatch) error {
 	return w.prefetchDirectories()
 }
 
-func (w *walk) prefetchPages(rows []table.Row) error {
-	r := w.reader
-	return w.ask(r.segments, rows, func(c *segment.Cursor, p *tree.Prefetcher) error { return c.PrefetchPage(p, r.span.Start) })
+func (w *Walk) prefetchPages(rows []table.Row) error {
+	r := w.Reader
+	return w.ask(r.Segments, rows, func(c *segment.Cursor, p *tree.Prefetcher) error { return c.PrefetchPage(p, r.span.Start) })
 }
 
-func (w *walk) prefetchDirectories() error {
-	for _, f := range w.reader.segments {
-		if f.cursor == nil {
+func (w *Walk) prefetchDirectories() error {
+	for _, f := range w.Reader.Segments {
+		if f.Cursor == nil {
 			continue
 		}
-		prefetcher := tree.Prefetcher{File: f.disk}
-		if err := f.cursor.PrefetchDirectory(&prefetcher); err != nil {
+		prefetcher := tree.Prefetcher{File: f.Disk}
+		if err := f.Cursor.PrefetchDirectory(&prefetcher); err != nil {
 			return err
 		}
-		w.flush(f.handle, prefetcher)
+		w.flush(f.Handle, prefetcher)
 	}
 	return nil
 }
 
-func (w *walk) prefetchChunks(rows []table.Row) error {
-	r := w.reader
-	recodes := r.union.Recodes - w.recodes
-	w.recodes = r.union.Recodes
-	cuts := w.req.Content == stream.Digests // it needs only the chunks that its span cuts
+func (w *Walk) prefetchChunks(rows []table.Row) error {
+	r := w.Reader
+	recodes := r.Union.Recodes - w.recodes
+	w.recodes = r.Union.Recodes
+	cuts := w.Req.Content == stream.Digests // it needs only the chunks that its span cuts
 	switch {
 	case len(rows) == 0:
 		return nil
-	case w.req.Content == stream.Samples, cuts && recodes*announcedPerWait > len(rows):
-		limit := prefetchBytes / int64(len(rows)*len(r.segments))
-		return w.ask(r.segments, rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
+	case w.Req.Content == stream.Samples, cuts && recodes*announcedPerWait > len(rows):
+		limit := prefetchBytes / int64(len(rows)*len(r.Segments))
+		return w.ask(r.Segments, rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
 			return c.PrefetchChunks(p, r.span, limit)
 		})
 	case cuts:
-		cut := where(r.segments, func(f *segmentReader) bool { return f.IsCutAt(r.span.Start) || f.IsCutAt(r.span.End+1) })
+		cut := version.Where(r.Segments, func(f *SegmentReader) bool { return f.IsCutAt(r.span.Start) || f.IsCutAt(r.span.End+1) })
 		return w.ask(cut, rows, func(c *segment.Cursor, p *tree.Prefetcher) error { return c.PrefetchCuts(p, r.span) })
 	default:
 		return nil
@@ -209,37 +212,37 @@ func (w *walk) prefetchChunks(rows []table.Row) error {
 }
 
 // ask has the kernel fetch the blocks that visit finds for some series in some segments.
-func (w *walk) ask(segments []*segmentReader, rows []table.Row, visit func(*segment.Cursor, *tree.Prefetcher) error) error {
+func (w *Walk) ask(segments []*SegmentReader, rows []table.Row, visit func(*segment.Cursor, *tree.Prefetcher) error) error {
 	w.wanted = w.wanted[:0]
 	for _, row := range rows {
-		if row.Selected && w.req.Wants(row.Key) {
+		if row.Selected && w.Req.Wants(row.Key) {
 			w.wanted = append(w.wanted, focusedSeries{key: row.Key, number: row.Number})
 		}
 	}
 	for _, f := range segments {
-		if f.isDense {
+		if f.IsDense {
 			continue
 		}
-		prefetcher := tree.Prefetcher{File: f.disk}
-		if f.cursor != nil {
-			f.cursor.Rewind()
+		prefetcher := tree.Prefetcher{File: f.Disk}
+		if f.Cursor != nil {
+			f.Cursor.Rewind()
 		}
 		for _, s := range w.wanted {
 			if !f.mayHold(s.number) {
 				continue
 			}
-			if err := visit(f.focus(s.key, s.number), &prefetcher); err != nil {
+			if err := visit(f.Focus(s.key, s.number), &prefetcher); err != nil {
 				return err
 			}
 		}
-		w.flush(f.handle, prefetcher)
+		w.flush(f.Handle, prefetcher)
 	}
 	return nil
 }
 
 // flush asks for p's blocks. A long walk does so on another goroutine, since the kernel takes more CPU to start a read
 // than the scan takes to use it. A short one would only wait for that goroutine, and pay for waking its thread.
-func (w *walk) flush(h *handle, p tree.Prefetcher) {
+func (w *Walk) flush(h *version.Handle, p tree.Prefetcher) {
 	if p.IsEmpty() || w.passed < len(w.batches)*batchSeries {
 		p.Flush()
 		return
@@ -248,26 +251,26 @@ func (w *walk) flush(h *handle, p tree.Prefetcher) {
 		w.flushing = make(chan struct{}, maxFlushes)
 	}
 	w.flushing <- struct{}{}
-	h.users.Add(1)
+	h.Users.Add(1)
 	go func(flushing chan struct{}) { // w may be another walk by then
 		p.Flush()
-		if h.users.Add(-1) == 0 {
-			h.close()
+		if h.Users.Add(-1) == 0 {
+			h.Close()
 		}
 		<-flushing
 	}(w.flushing)
 }
 
 // fill takes at most count series from the table.
-func (w *walk) fill(b *rowBatch, count int) error {
+func (w *Walk) fill(b *rowBatch, count int) error {
 	b.rows, b.text = b.rows[:0], b.text[:0]
 	for unselected := 0; len(b.rows) < count && len(b.text) < batchKeyBytes && unselected < batchUnselected; {
 		if w.isRowUnused {
 			w.isRowUnused = false
-		} else if err := w.rows.Next(); err != nil {
+		} else if err := w.Rows.Next(); err != nil {
 			return err
 		}
-		row := w.rows.Row()
+		row := w.Rows.Row()
 		if row.Key == nil {
 			break
 		}
@@ -282,22 +285,22 @@ func (w *walk) fill(b *rowBatch, count int) error {
 }
 
 // cold reports whether reads are waiting for the disk.
-func (r *reader) cold() bool { return r.cursors.Cold() }
+func (r *Reader) cold() bool { return r.Cursors.Cold() }
 
 // warmFrom is the number of series from which a memtable is larger than the processor's caches.
 const warmFrom = 8 << 10
 
 // warm loads some series of the large memtables into the processor's cache.
-func (r *reader) warm(rows []table.Row) {
+func (r *Reader) warm(rows []table.Row) {
 	var room [head.WarmSeries]uint64
 	numbers := room[:0]
 	for _, row := range rows {
 		numbers = append(numbers, row.Number)
 	}
 	for _, m := range r.large {
-		m.mu.RLock()
-		m.samples.Warm(numbers, true)
-		m.mu.RUnlock()
+		m.Mu.RLock()
+		m.Samples.Warm(numbers, true)
+		m.Mu.RUnlock()
 	}
 }
 
