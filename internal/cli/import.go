@@ -67,7 +67,7 @@ export, or all its samples had expired.`,
 	flags.BoolVar(&config.NewSeries, "new-series", false,
 		"a table's series are meant, even if --replace finds nothing to replace in them")
 	flags.BoolVar(&config.Respell, "respell", false, "save a header like Meter as meter even if the cluster has it as Meter")
-	flags.BoolVar(&config.AsRaw, "as-raw", false, "take an export of steps, aggregates or a query under its own labels, as raw samples")
+	flags.BoolVar(&config.AsRaw, "as-raw", false, "take as raw samples an export of steps, aggregates or a query, or a CSV export without its manifest")
 	flags.IntVar(&config.Requests, "parallel", 16, "`number` of requests under way at once")
 	flags.BoolVar(&config.Unchecked, "unchecked", false,
 		"import an edited export, or JSON lines, without looking for a trailer")

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -88,8 +89,9 @@ func checkDraft(t *testing.T, d *datadriven.TestData, cluster *emptyCluster, fla
 	}
 	draft, _ := os.ReadFile(file) // or the import fails
 	writeTable(t, file, strings.ReplaceAll(string(draft), `"? `, `"`))
-	isUnchecked := strings.Contains(flags, "--unchecked")
-	_, printed := runInShell(t, fmt.Sprintf("sluice import --server %s --mapping '%s' --unchecked=%v '%s'", cluster.URL, file, isUnchecked, dir))
+	// These say something of one input, and so have no place in a mapping.
+	ownFlags := strings.Join(regexp.MustCompile(`--unchecked|--as-raw`).FindAllString(flags, -1), " ")
+	_, printed := runInShell(t, fmt.Sprintf("sluice import --server %s --mapping '%s' %s '%s'", cluster.URL, file, ownFlags, dir))
 	if got := cluster.take(); got != want {
 		t.Errorf("%s: the draft %s%s%ssaves\n%s", d.Pos, draft, preview, printed, got)
 	}

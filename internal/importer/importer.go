@@ -45,7 +45,7 @@ type Config struct {
 	NewSeries bool
 	// Respell saves the tables' names in their letter case even if the cluster has them in another.
 	Respell bool
-	// AsRaw lets an export of steps, aggregates or a query go in under its own labels.
+	// AsRaw lets an export of steps, aggregates or a query, or one that may be such, go in under its own labels.
 	AsRaw bool
 	// Requests is how many may be under way at once.
 	Requests int
@@ -206,6 +206,7 @@ func (j *importJob) readExport(ctx context.Context, in *input, visit files.Visit
 		return err
 	}
 	defer r.Close()
+	defer func() { in.computed = r.Computed() }()
 	if j.Unchecked {
 		return r.Visit(ctx, visit)
 	}
@@ -224,7 +225,6 @@ func (j *importJob) readExport(ctx context.Context, in *input, visit files.Visit
 		return fmt.Errorf("%s is a partial export, with %d shards missing; --allow-partial accepts that",
 			verified.Name, len(verified.Trailer.Missing))
 	}
-	in.computed = cmp.Or(in.computed, verified.Trailer.Computed)
 	j.report.Partial = j.report.Partial || verified.Trailer.Partial()
 	return nil
 }

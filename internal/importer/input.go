@@ -23,7 +23,7 @@ type input struct {
 	// held has the samples of an export from a pipe, once it has been read.
 	held   *held
 	backup *backup // nil for any other input
-	// computed says how an export's values were computed from samples, once its manifest or trailer has told that.
+	// computed says how an export's values were computed from samples, as far as it has been read.
 	computed string
 	// hasManifest is known once an export has been inspected.
 	hasManifest bool
@@ -85,11 +85,8 @@ func (j *importJob) inspect(ctx context.Context, in *input) error {
 	if err != nil {
 		return err
 	}
-	in.unread, in.isPipe, in.isFolder = r, r.IsPipe(), r.IsFolder()
-	if r.Manifest != nil {
-		in.computed = r.Manifest.Query.Computed()
-	}
-	// An export that is verified gets a stricter check, of each series.
+	in.unread, in.isPipe, in.isFolder, in.computed = r, r.IsPipe(), r.IsFolder(), r.Computed()
+	// This spares the reading where the start tells enough. Each series is checked again as it is read.
 	if err := j.checkComputed(r.Name, in.computed, !addsLabel(j.Mapping.Labels, nil)); err != nil {
 		return err
 	}
@@ -103,9 +100,9 @@ func (j *importJob) inspect(ctx context.Context, in *input) error {
 	switch remapped := j.Mapping.NamesColumns(); {
 	case r.IsTable() && (!r.Exported() || j.Unchecked):
 		in.spool = j.spoolTables
-	case r.IsCSV() && r.Manifest == nil:
-		return fmt.Errorf("%s is a CSV export without its manifest, so nothing shows that it is whole; "+
-			"keep the manifest beside the file, or pipe --format native, or take it as it is with --unchecked", r.Name)
+	case isBareCSV(r):
+		return j.askAboutBareCSV(r.Name + " is a CSV export without its manifest, so nothing shows that it is whole, or that it has raw samples; " +
+			"keep the manifest beside the file, or pipe --format native")
 	case remapped && !r.IsTable():
 		return fmt.Errorf("%s has no columns to name; the flags for that are for CSV, Parquet and Arrow", r.Name)
 	case remapped && in.isPipe:
@@ -156,20 +153,20 @@ func (j *importJob) inspectExport(ctx context.Context, in *input) (err error) {
 
 func (j *importJob) spoolExport(ctx context.Context, in *input) error {
 	var row int64
-	return j.readCurrent(ctx, in, j.spooler(origin{name: in.Name}, func() int64 { row++; return row }))
+	labels := relabeler{labels: j.Mapping.Labels}
+	return j.readCurrent(ctx, in, labels.before(j.spooler(origin{name: in.Name}, func() int64 { row++; return row })))
 }
 
-// spooler returns a Visitor that relabels samples and spools them. It asks line for each one's place.
+// spooler returns a Visitor that spools samples. It asks line for each one's place.
 func (j *importJob) spooler(from origin, line func() int64) files.Visitor {
-	labels := relabeler{labels: j.Mapping.Labels}
 	var list []mapping.Sample
-	return labels.before(func(key series.Key, samples chunk.Samples) error {
+	return func(key series.Key, samples chunk.Samples) error {
 		list = list[:0]
 		for i, t := range samples.Times {
 			list = append(list, mapping.Sample{Time: t, Value: samples.Values[i], Line: line()})
 		}
 		return j.spool.add([]series.Key{key}, list, j.origins.enter(from))
-	})
+	}
 }
 
 func (j *importJob) spoolJSONLines(ctx context.Context, in *input) error {
@@ -180,7 +177,8 @@ func (j *importJob) spoolJSONLines(ctx context.Context, in *input) error {
 	defer r.Close()
 	lines := r.JSONLines()
 	lines.Foreign = true
-	err = r.Visit(ctx, j.spooler(origin{name: r.Name, isText: true}, lines.Line))
+	labels := relabeler{labels: j.Mapping.Labels}
+	err = r.Visit(ctx, labels.before(j.spooler(origin{name: r.Name, isText: true}, lines.Line)))
 	j.report.Absent += lines.Absent
-	return err
+	return cmp.Or(err, j.checkComputed(r.Name, r.Computed(), labels.keepsSome))
 }

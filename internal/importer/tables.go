@@ -22,7 +22,7 @@ func (j *importJob) spoolTables(ctx context.Context, in *input) error {
 	parts, err := in.Parts()
 	for _, part := range parts {
 		if err == nil {
-			err = j.spoolTable(ctx, &input{Input: part})
+			err = j.spoolTable(ctx, &input{Input: part, computed: in.computed})
 		}
 	}
 	return err
@@ -37,24 +37,31 @@ func (j *importJob) spoolTable(ctx context.Context, in *input) error {
 	if in.isPipe && r.IsCSV() {
 		j.notes.add(r.Name, "CSV has no trailer, so a pipe that was cut short looks whole")
 	}
-	switch err := j.spoolRows(ctx, in, r); {
+	keepsSomeSeries, err := j.spoolRows(ctx, in, r)
+	switch {
 	case errors.Is(err, mapping.ErrNoRows) && len(j.inputs) > 1: // as Spark writes for an empty partition
 		j.notes.add(r.Name, mapping.ErrNoRows.Error())
 	case err != nil:
 		return fmt.Errorf("%s: %w", r.Name, err)
 	}
-	return nil
+	return j.checkTable(in, r, keepsSomeSeries)
 }
 
-func (j *importJob) spoolRows(ctx context.Context, in *input, r *files.Reader) error {
+// spoolRows also reports whether some series has got no label that it lacked.
+func (j *importJob) spoolRows(ctx context.Context, in *input, r *files.Reader) (keepsSomeSeries bool, _ error) {
 	source, err := j.table(r)
 	if err != nil {
-		return err
+		return false, err
 	}
 	rows, err := mapping.NewReader(source, j.Mapping)
 	if err != nil {
-		return err
+		return false, err
 	}
+	err = j.spoolSamples(ctx, in, r, rows)
+	return rows.KeepsSomeSeries(), err
+}
+
+func (j *importJob) spoolSamples(ctx context.Context, in *input, r *files.Reader, rows *mapping.Reader) error {
 	defer func() {
 		for _, note := range rows.Notes() {
 			j.notes.add(r.Name, note)

@@ -93,7 +93,7 @@ func TestACSVExportNeedsItsManifest(t *testing.T) {
 	text := string(e.Flush(csv.Header(nil)))
 	for unchecked, want := range map[bool]string{false: "!without its manifest", true: `{__name__="a"} 00:00=1`} {
 		for _, cfg := range []Config{piped(text), inFile(t, text)} {
-			cfg.Unchecked = unchecked
+			cfg.Unchecked, cfg.AsRaw = unchecked, true
 			got, _ := delivered(t, cfg)
 			require(t, got, want)
 		}
@@ -101,7 +101,7 @@ func TestACSVExportNeedsItsManifest(t *testing.T) {
 }
 
 func TestAnExportFromAPipeIsVerifiedBeforeAnyOfItIsSent(t *testing.T) {
-	random, e, body := rand.New(rand.NewPCG(1, 2)), arrow.NewEncoder(nil), arrow.Header(nil)
+	random, e, body := rand.New(rand.NewPCG(1, 2)), arrow.NewEncoder(nil), arrow.Header(nil, "")
 	var tally series.Tally
 	for name := range strings.FieldsSeq("a b c d e f g h") {
 		var s chunk.Samples

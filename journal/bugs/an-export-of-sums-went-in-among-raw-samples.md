@@ -8,6 +8,6 @@
 
 **Cause.** Such an export keeps its series' labels, and import read the manifest's query only to order backups.
 
-**Fix.** An export of steps, aggregates or a query needs a `--label` that its series lack, or `--as-raw`. A `native` or `arrow` pipe has no manifest, so its trailer now says what it is. Piped NDJSON, and a file that has lost its manifest, do not say so, and the guarantees state that they are believed to be raw; see [Import by a stated mapping](../import-by-a-stated-mapping.md).
+**Fix.** An export of steps, aggregates or a query needs a `--label` that its series lack, or `--as-raw`. A `native` or `arrow` pipe has no manifest, so its trailer now says what it is. Piped NDJSON, and a file that has lost its manifest, took [a second fix](sums-without-a-manifest-pass-for-raw-samples.md).
 
 **Test.** `TestComputedValuesStayOutOfTheRawSamples` in `internal/dev/e2e/planners`.

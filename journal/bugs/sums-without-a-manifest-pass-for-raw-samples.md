@@ -1,13 +1,15 @@
-# Sums without a manifest pass for raw samples
+# Sums without a manifest passed for raw samples
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed.
 
-**Found by** an independent tester (a model). 94bc2de8 has it too, unless noted.
+**Found by** an independent tester (a model). 94bc2de8 has it too.
 
-**How it showed.** `sluice export --step 1h --agg sum --format ndjson | sluice import -` saves the sums beside the samples that they came from, with exit status 0. So does a file that has lost its manifest, a pipe with `--unchecked`, and a response saved from the HTTP API.
+**How it showed.** `sluice export --step 1h --agg sum --format ndjson | sluice import -` saved the sums beside the samples that they came from, with exit status 0. So did a file that had lost its manifest, a pipe with `--unchecked`, and a response saved from the HTTP API.
 
-**Cause.** Only the manifest, or the trailer of a `native` or `arrow` pipe, says that values are computed. See [the fixed part](an-export-of-sums-went-in-among-raw-samples.md).
+**Cause.** Only the manifest, or the trailer of a `native` or `arrow` pipe, said that values are computed. See [the first fix](an-export-of-sums-went-in-among-raw-samples.md).
 
-**Fix.** None yet. The servers and `sluice reference` would have to write `computed` in their trailers too, since users compare those lines with each other.
+**Fix.** Clients, servers and workers [record it in the export](../../docs/formats.md#computed-values), and import looks there on each of its paths. A CSV export has no place for it, so without its manifest it needs `--as-raw` or a label. The printed trailers are as they were. What earlier releases wrote has no mark, and [is believed to be raw](../import-by-a-stated-mapping.md#what-is-still-believed) if its manifest is gone.
 
-**Test.** `TestComputedValuesWithoutAManifestStayOutToo` in `internal/dev/e2e/planners` is expected to fail.
+Two more faults were nearby. With `--unchecked`, a `--label` that the series already had passed for one of their own. And `sluice verify` printed another trailer for a `native` or `arrow` pipe than the export had.
+
+**Test.** `TestComputedValuesWithoutAManifestStayOutToo` in `internal/dev/e2e/planners`, and `TestAPartInABucketSaysThatItsValuesAreComputed` in `internal/dev/e2e/bucket`.

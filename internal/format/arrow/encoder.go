@@ -40,7 +40,7 @@ func textType() arrow.DataType {
 	return &arrow.DictionaryType{IndexType: arrow.PrimitiveTypes.Int32, ValueType: arrow.BinaryTypes.String}
 }
 
-func newSchema(columns table.Columns) *arrow.Schema {
+func newSchema(columns table.Columns, computed string) *arrow.Schema {
 	fields := []arrow.Field{
 		{Name: table.Labels, Type: textType()},
 		{Name: table.Timestamp, Type: &arrow.TimestampType{Unit: arrow.Millisecond, TimeZone: "UTC"}},
@@ -51,13 +51,17 @@ func newSchema(columns table.Columns) *arrow.Schema {
 	for _, label := range columns {
 		fields = append(fields, arrow.Field{Name: label, Type: textType(), Nullable: true})
 	}
-	return arrow.NewSchema(fields, new(arrow.NewMetadata([]string{table.VersionKey}, []string{table.Version})))
+	metadata := map[string]string{table.VersionKey: table.Version}
+	if computed != "" {
+		metadata[table.ComputedKey] = computed
+	}
+	return arrow.NewSchema(fields, new(arrow.MetadataFrom(metadata)))
 }
 
-// Header returns what precedes the first block: the schema.
-func Header(columns table.Columns) []byte {
+// Header returns what precedes the first block: the schema. computed is the value of table.ComputedKey, if any.
+func Header(columns table.Columns, computed string) []byte {
 	var out bytes.Buffer
-	must(ipc.NewWriter(&out, ipc.WithSchema(newSchema(columns))).Close())
+	must(ipc.NewWriter(&out, ipc.WithSchema(newSchema(columns, computed))).Close())
 	return bytes.TrimSuffix(out.Bytes(), []byte(endOfStream))
 }
 
@@ -94,7 +98,7 @@ type Encoder struct {
 // NewEncoder returns an Encoder for one goroutine.
 func NewEncoder(columns table.Columns) *Encoder {
 	return &Encoder{
-		schema: newSchema(columns), headerBytes: len(Header(columns)),
+		schema: newSchema(columns, ""), headerBytes: len(Header(columns, "")),
 		columns: columns, texts: make([]textColumn, 1+len(columns)),
 		maxRows: BlockSamples, maxKeyBytes: table.MaxKeyBytes,
 	}

@@ -47,6 +47,12 @@ func NewReader(r io.Reader) (*Reader, error) {
 // Exported reports whether the stream began as an export, and so must end with a trailer.
 func (r *Reader) Exported() bool { return r.exported }
 
+// Computed returns what the schema has under table.ComputedKey.
+func (r *Reader) Computed() string {
+	word, _ := r.stream.Schema().Metadata().GetValue(table.ComputedKey)
+	return word
+}
+
 // Trailer returns the trailer's JSON after io.EOF, or "" if the stream did not end with one.
 func (r *Reader) Trailer() string { return r.trailer }
 

@@ -131,7 +131,7 @@ func (f fixture) write(tb testing.TB, m files.Manifest) string {
 		trailer, err := json.Marshal(m.Trailer)
 		check(tb, err)
 		body := slices.Concat(f.blocks(arrow.NewEncoder(columns), seed)...)
-		check(tb, os.WriteFile(path, slices.Concat(arrow.Header(columns), body, arrow.Footer(columns, trailer)), 0o666))
+		check(tb, os.WriteFile(path, slices.Concat(arrow.Header(columns, ""), body, arrow.Footer(columns, trailer)), 0o666))
 	case "parquet":
 		folder, err := parquet.OpenFolder(path, columns, "", nil)
 		check(tb, err)

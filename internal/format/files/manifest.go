@@ -108,19 +108,6 @@ type Query struct {
 	ZoneRules string `json:"tz_rules,omitempty"`
 }
 
-// Computed returns a word for how the values were computed from samples, or "" if they are the raw samples.
-func (q Query) Computed() string {
-	switch {
-	case q.PromQL != "":
-		return "query"
-	case q.Agg != "":
-		return q.Agg
-	case q.Step != 0:
-		return "steps"
-	}
-	return ""
-}
-
 // ManifestPath returns where the manifest of the export at path lies: inside a
 // folder, or beside a file.
 func ManifestPath(path string) string {

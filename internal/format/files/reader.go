@@ -59,6 +59,8 @@ type Reader struct {
 	dir      string // in which the manifest lies
 	// manifestPath was found by way of manifestOf, which is at, or where that leads.
 	manifestPath, manifestOf string
+	// tableComputed is what the footer of a Parquet file says, once Table has read it.
+	tableComputed string
 
 	written *summingReader // nil unless this is a single file in the form that its manifest describes
 	closers []io.Closer
@@ -284,6 +286,7 @@ func (r *Reader) trailer() (trailer result.Trailer, err error) {
 	default:
 		return r.Manifest.Trailer, nil // checkFiles has made sure that there is one
 	}
+	trailer.Computed = "" // so that a result has the same trailer in every format
 	if r.Manifest != nil && !bytes.Equal(trailer.Line(), r.Manifest.Trailer.Line()) {
 		return trailer, fmt.Errorf("its trailer is not the one in %s, which may belong to another export", r.manifestPath)
 	}

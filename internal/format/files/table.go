@@ -37,7 +37,7 @@ func (r *Reader) ownColumns(o csv.Options) (table.Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.closers = append(r.closers, file)
+	r.closers, r.tableComputed = append(r.closers, file), t.Computed()
 	return t, nil
 }
 

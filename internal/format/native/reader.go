@@ -40,6 +40,14 @@ func (r *Reader) Next() (series.Key, chunk.Samples, error) {
 	return piece.Key(), samples, err
 }
 
+// Computed returns the trailer's, once Next has returned io.EOF.
+func (r *Reader) Computed() string {
+	if r.trailer == nil {
+		return ""
+	}
+	return r.trailer.Computed
+}
+
 // Trailer returns the trailer, once Next has returned io.EOF.
 func (r *Reader) Trailer() result.Trailer { return *r.trailer }
 

@@ -3,6 +3,7 @@ package ndjson
 
 import (
 	"bytes"
+	"strconv"
 
 	"kestrelgrid.example/sluice/internal/format/number"
 	"kestrelgrid.example/sluice/internal/format/result"
@@ -23,6 +24,10 @@ const (
 // An Encoder turns batches into lines. However long they are, it holds one
 // decoded piece and its buffer, which grows only for a label set that does not fit.
 type Encoder struct {
+	// Computed, if set, is the word of result.Computed. Every line has it, so that it outlasts a filter, and so that
+	// the trailer stays the line that users compare with the reference's.
+	Computed string
+
 	decoder result.Decoder
 	decoded *byte // identifies the piece that samples came from
 	samples chunk.Samples
@@ -101,6 +106,12 @@ func (e *Encoder) line(key series.Key, run []byte) error {
 		if err := e.array(`,"stale":[`, run, (*Encoder).staleTimestamps); err != nil {
 			return err
 		}
+	}
+	if e.Computed != "" {
+		if err := e.makeRoom(strideBytes); err != nil {
+			return err
+		}
+		e.text = strconv.AppendQuote(append(e.text, `,"computed":`...), e.Computed)
 	}
 	if err := e.missingShards(); err != nil {
 		return err

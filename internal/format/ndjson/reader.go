@@ -23,11 +23,12 @@ const MaxLineBytes = 64 << 20
 
 // A Reader reads what an Encoder wrote, followed by a trailer.
 type Reader struct {
-	lines   *bufio.Scanner
-	number  int
-	line    line
-	samples chunk.Samples
-	trailer *result.Trailer
+	lines    *bufio.Scanner
+	number   int
+	line     line
+	samples  chunk.Samples
+	trailer  *result.Trailer
+	computed string
 
 	// Foreign accepts what other programs write, such as VictoriaMetrics: no trailer,
 	// times in any order, and null for a value that is absent.
@@ -42,6 +43,7 @@ type line struct {
 	Timestamps json.RawMessage `json:"timestamps"`
 	Values     json.RawMessage `json:"values"`
 	Stale      []int64         `json:"stale"`
+	Computed   string          `json:"computed"`
 	result.Ending
 }
 
@@ -81,6 +83,9 @@ func (r *Reader) Next() (series.Key, chunk.Samples, error) {
 // Line returns the number of the line that Next read last.
 func (r *Reader) Line() int64 { return int64(r.number) }
 
+// Computed returns the first word of result.Computed that a line so far has had.
+func (r *Reader) Computed() string { return r.computed }
+
 // Trailer returns the trailer, once Next has returned io.EOF.
 func (r *Reader) Trailer() result.Trailer { return *r.trailer }
 
@@ -100,6 +105,7 @@ func (r *Reader) parse(text []byte) error {
 	case len(r.line.Metric) == 0:
 		return errors.New(`"metric" is missing`)
 	}
+	r.computed = cmp.Or(r.computed, r.line.Computed)
 	return r.parseSamples()
 }
 

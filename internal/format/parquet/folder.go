@@ -22,6 +22,8 @@ type Folder struct {
 	Suffix string
 	// Layout is that of the blocks.
 	Layout table.Layout
+	// Computed is that of each part's Writer.
+	Computed string
 
 	dir, prefix string
 	columns     table.Columns
@@ -103,6 +105,7 @@ func (f *Folder) begin() error {
 	}
 	f.next++
 	f.part = &part{NewWriter(file, f.columns, f.Layout), file}
+	f.part.Computed = f.Computed
 	return nil
 }
 

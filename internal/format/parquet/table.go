@@ -71,6 +71,12 @@ func (t *Table) Exported() bool {
 	return ok
 }
 
+// Computed returns what the footer has under table.ComputedKey.
+func (t *Table) Computed() string {
+	word, _ := t.file.Lookup(table.ComputedKey)
+	return word
+}
+
 // Schema implements table.Source.
 func (t *Table) Schema() (s table.Schema) {
 	for _, column := range t.columns {

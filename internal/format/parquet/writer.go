@@ -25,6 +25,8 @@ const (
 type Writer struct {
 	// Lister, if set, is given each row group.
 	Lister *Lister
+	// Computed, if set, goes into the footer under table.ComputedKey.
+	Computed string
 
 	out        io.Writer
 	size, rows int64
@@ -128,9 +130,13 @@ func (w *Writer) aroundGroups() (before, after []byte) {
 		NumRows int64                  `thrift:"3,required"`
 	}
 	const version = 1 // which the format asks of every writer, whatever features it uses
+	notes := []format.KeyValue{w.note}
+	if w.Computed != "" {
+		notes = append(notes, format.KeyValue{Key: table.ComputedKey, Value: w.Computed})
+	}
 	whole := marshal(&format.FileMetaData{
 		Version: version, Schema: w.schema, NumRows: w.rows, CreatedBy: createdBy,
-		KeyValueMetadata: []format.KeyValue{w.note},
+		KeyValueMetadata: notes,
 		ColumnOrders:     slices.Repeat([]format.ColumnOrder{{Value: &format.TypeDefinedOrder{}}}, len(w.schema)-1),
 	})
 	// In place of the byte that ends those fields, whole has the next field's, and then one for its empty list.

@@ -23,7 +23,7 @@ type Trailer struct {
 	Warnings []string
 	// NaNSum is a State's. Only the answer to a request for nothing but the trailer has it.
 	NaNSum uint64
-	// Computed is a files.Query's word for values that are no raw samples. Only a stream without a manifest has it.
+	// Computed is the word of [Computed]. Only the End frame of the native format has it; other formats keep it elsewhere.
 	Computed string
 }
 

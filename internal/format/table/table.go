@@ -28,6 +28,9 @@ const (
 	Version    = "1"
 )
 
+// ComputedKey is the key in a file's metadata that says how its values were computed. A file of raw samples lacks it.
+const ComputedKey = "sluice.computed"
+
 // MaxLabelColumns is the most labels that can have a column of their own.
 const MaxLabelColumns = 64
 

@@ -50,7 +50,7 @@ func (e *export) newArrowExport(form *params.Form) (_ *arrowExport, bytes int64,
 
 func (a *arrowExport) send() error {
 	a.setHeaders(a.response, arrow.ContentType)
-	a.encoder, a.unsent, a.lastSent = arrow.NewEncoder(a.columns), arrow.Header(a.columns), time.Now()
+	a.encoder, a.unsent, a.lastSent = arrow.NewEncoder(a.columns), arrow.Header(a.columns, a.computed()), time.Now()
 	a.encoder.Limit(batchRows)
 	end := fault.Contain(a.sendBatches)
 	if backend.IsWhole(end) {

@@ -207,7 +207,14 @@ func (e *export) ending(err error) ([]byte, error) {
 func (e *export) trailer() result.Trailer {
 	trailer := e.state.Trailer()
 	trailer.Missing, trailer.Warnings = e.counted(trailer.Missing), e.warnings()
+	if e.format == "native" {
+		trailer.Computed = e.computed()
+	}
 	return trailer
+}
+
+func (e *export) computed() string {
+	return result.Computed(e.req.PromQL, string(e.req.Agg), e.req.Step != 0)
 }
 
 func (e *export) counted(gaps []result.MissingShard) []result.MissingShard {

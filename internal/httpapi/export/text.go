@@ -185,6 +185,7 @@ type formatter struct {
 func (t *textExport) newFormatter(buffer []byte, size result.Size) *formatter {
 	f := &formatter{textExport: t, size: size}
 	f.encoder = ndjson.NewEncoder(buffer, f.emit)
+	f.encoder.Computed = t.computed()
 	return f
 }
 

@@ -133,8 +133,13 @@ func (m *mapper) gatherLabels(row int) error {
 		}
 		m.setLabel(name, value)
 	}
+	isKept := true
 	for name, value := range m.Labels {
+		isKept = isKept && (value == "" || value == m.label(name))
 		m.setLabel(name, value)
+	}
+	if isKept {
+		m.keyCache.keepsSome.Store(true)
 	}
 	return nil
 }
@@ -175,6 +180,8 @@ func (m *mapper) setLabel(name, value string) {
 type keyCache struct {
 	entries sync.Map
 	bytes   atomic.Int64
+	// keepsSome says that Options.Labels have given some key no label that it lacked.
+	keepsSome atomic.Bool
 }
 
 func (c *keyCache) get(cells []byte) *[]series.Key {

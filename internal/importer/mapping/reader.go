@@ -237,6 +237,9 @@ func Place(file string, line int64, isText bool) string {
 // IsCSV reports whether the table is text.
 func (r *Reader) IsCSV() bool { return r.layout.isCSV() }
 
+// KeepsSomeSeries reports whether Options.Labels have given some series so far no label that it lacked.
+func (r *Reader) KeepsSomeSeries() bool { return r.keyCache.keepsSome.Load() }
+
 // HasClocks reports whether the table writes its times as dates and times of day, and not as Unix times.
 func (r *Reader) HasClocks() bool { return !r.layout.times.isUnix || r.layout.times.clock != nil }
 

@@ -47,11 +47,15 @@ func Native(version int) Encoding {
 	return Encoding{NewEncoder: func(emit Emitter) Encoder { return native.NewEncoder(version, emit).Encode }}
 }
 
-// NDJSON makes lines.
-func NDJSON() Encoding {
+// NDJSON makes lines. computed is an ndjson.Encoder's.
+func NDJSON(computed string) Encoding {
 	return Encoding{
-		Batch:      result.Size{Samples: 96 << 10, Bytes: 1 << 20},
-		NewEncoder: func(emit Emitter) Encoder { return ndjson.NewEncoder(make([]byte, 4<<20), emit).Encode },
+		Batch: result.Size{Samples: 96 << 10, Bytes: 1 << 20},
+		NewEncoder: func(emit Emitter) Encoder {
+			encoder := ndjson.NewEncoder(make([]byte, 4<<20), emit)
+			encoder.Computed = computed
+			return encoder.Encode
+		},
 	}
 }
 

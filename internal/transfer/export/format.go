@@ -11,7 +11,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/arrow"
 	"kestrelgrid.example/sluice/internal/format/csv"
-	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -40,6 +39,8 @@ type format struct {
 
 	columns table.Columns
 	folder  bool
+	// computed is the word of result.Computed, which each format but CSV records, since a manifest can be lost.
+	computed string
 }
 
 func newFormat(job Job) (format, error) {
@@ -49,6 +50,7 @@ func newFormat(job Job) (format, error) {
 		return format{}, fmt.Errorf("--label-columns: %w", err)
 	}
 	f := format{columns: columns, footer: func(result.Trailer) []byte { return nil }}
+	f.computed = describe(job.Query).Computed()
 	switch name {
 	case "none":
 		f.blocks = encode.Nothing()
@@ -56,13 +58,16 @@ func newFormat(job Job) (format, error) {
 		version := job.nativeVersion()
 		f.header = native.Preamble(version)
 		f.blocks = encode.Native(version)
-		f.footer = func(t result.Trailer) []byte { return native.AppendFrame(nil, native.End, 0, t.Line()) }
+		f.footer = func(t result.Trailer) []byte {
+			t.Computed = f.computed
+			return native.AppendFrame(nil, native.End, 0, t.Line())
+		}
 	case "ndjson":
-		f.blocks, f.footer = encode.NDJSON(), result.Trailer.Line
+		f.blocks, f.footer = encode.NDJSON(f.computed), result.Trailer.Line
 	case "csv":
 		f.header, f.blocks = csv.Header(columns), encode.CSV(columns)
 	case "arrow":
-		f.header, f.blocks = arrow.Header(columns), encode.Arrow(columns)
+		f.header, f.blocks = arrow.Header(columns, f.computed), encode.Arrow(columns)
 		f.footer = func(t result.Trailer) []byte {
 			text, _ := json.Marshal(t) // a trailer always marshals
 			return arrow.Footer(columns, text)
@@ -71,16 +76,6 @@ func newFormat(job Job) (format, error) {
 		f.folder, f.blocks = true, encode.Parquet(columns, job.PlainValues, job.Layout)
 	default:
 		return f, fmt.Errorf("--format is %q, and not one of %s", name, strings.Join(Formats(), ", "))
-	}
-
-	// A stream has no manifest to tell import that its values are computed. The trailer of NDJSON stays as it is,
-	// since users compare that line with the reference's.
-	if footer := f.footer; job.streams() && name != "ndjson" {
-		computed := files.Query{PromQL: job.Query.PromQL, Step: job.Query.Step, Agg: job.Query.Agg}.Computed()
-		f.footer = func(t result.Trailer) []byte {
-			t.Computed = computed
-			return footer(t)
-		}
 	}
 
 	switch {

@@ -116,7 +116,7 @@ func (s *staging) open(lane int, was stored) (sink, error) {
 func (s *staging) openFolder(lane int, closed []table.File) (*parquet.Folder, error) {
 	folder, err := parquet.OpenFolder(s.path(dataName), s.format.columns, fmt.Sprintf("%02d-", lane), closed)
 	if err == nil {
-		folder.Suffix, folder.Layout = stagedSuffix, s.job.Layout
+		folder.Suffix, folder.Layout, folder.Computed = stagedSuffix, s.job.Layout, s.format.computed
 	}
 	return folder, err
 }

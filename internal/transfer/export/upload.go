@@ -41,6 +41,7 @@ func (s *partsSink) begin() (err error) {
 	link.Trailers = b.store.ChecksTrailers(b.ctx, s.upload.Key)
 	parts := s3.NewWriter(b.ctx, link, b.store.Signer(s.upload), b.buffers, 1)
 	s.open, s.next = encode.NewParquetUpload(parts, b.format.columns, b.job.Layout), s.next+1
+	s.open.File.Computed = b.format.computed
 	return nil
 }
 

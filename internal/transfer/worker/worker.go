@@ -188,6 +188,7 @@ func (r *runningTask) write(ctx context.Context, t task.Task, size taskSize, sou
 	parts := s3.NewWriter(ctx, link, r.sign, s3.NewBuffers(size.parts, size.partBytes), 1)
 	upload := encode.NewParquetUpload(parts, size.columns, t.Layout)
 	defer upload.Discard()
+	upload.File.Computed = result.Computed(t.Parameters.Get("query"), t.Parameters.Get("agg"), t.Parameters.Get("step") != "")
 	if size.lists {
 		upload.File.Lister = parquet.NewLister(size.columns, t.State.Position.Key, func(block []byte) error { return r.list.add(ctx, block) })
 	}

@@ -2,13 +2,15 @@ package planners_test
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // sheet writes a table that has bars for line feeds, and T1 and T2 for times.
@@ -153,14 +155,69 @@ func TestComputedValuesWithoutAManifestStayOutToo(t *testing.T) {
 	t.Parallel()
 	c := up(t, 1)
 	c.Sluice("import", sheet(t, "time,meter,kwh|2027-01-03 10:07,m,2.5|2027-01-03 10:22,m,2.5")).Succeeded()
-	sums := c.Sluice("export", "--match", "kwh", "--step", "1h", "--agg", "sum", "--day", "2027-01-03", "--format", "ndjson").Succeeded()
-	path := filepath.Join(t.TempDir(), "sums.ndjson")
-	check(t, os.WriteFile(path, []byte(sums.Stdout), 0o666))
-	knownbug.Expect(t, "pass for raw samples", func(t *testing.T) {
-		if _, ok := (importer{T: t}).run("import --dry-run " + path); ok {
-			t.Error("the sums pass for raw samples")
+	pipe := func(stream string, flags ...string) e2e.Outcome {
+		piped := e2e.Command(t, slices.Concat([]string{"import", "--dry-run"}, flags, []string{"-"})...)
+		piped.Stdin = strings.NewReader(stream)
+		return e2e.Finish(t, piped)
+	}
+	for word, query := range map[string]string{"": "match=kwh", "sum": "match=kwh&step=1h&agg=sum", "steps": "match=kwh&step=5m", "query": "query=kwh&step=5m"} {
+		flags := append(strings.Split("--"+strings.ReplaceAll(query, "&", " --"), " "), "--day", "2027-01-03")
+		// requireTold runs an import whose input must be taken if it is raw, and otherwise only with a label of its own.
+		requireTold := func(run func(flags ...string) e2e.Outcome) {
+			t.Helper()
+			for _, flags := range [][]string{nil, {"--label", "meter=m"}} {
+				if word == "" {
+					run(flags...).Succeeded()
+				} else {
+					run(flags...).Exited(1, "--label derived="+word)
+				}
+			}
+			run("--label", "derived=x").Succeeded()
+			run("--as-raw").Succeeded()
 		}
-	})
+		for _, format := range []string{"ndjson", "native", "arrow"} {
+			path := filepath.Join(t.TempDir(), "out")
+			trailer := c.Sluice("export", append(flags, "--format", format, "--out", path)...).Succeeded().Stderr
+			file, err := os.ReadFile(path)
+			check(t, err)
+			response := get(t, c.URL+"/api/v1/export?start=2027-01-03T00:00:00Z&end=2027-01-03T23:59:59.999Z&format="+format+"&"+
+				strings.Replace(query, "match", "match[]", 1))
+			for _, stream := range []string{c.Sluice("export", append(flags, "--format", format)...).Succeeded().Stdout, string(file), response} {
+				requireTold(func(flags ...string) e2e.Outcome { return pipe(stream, flags...) })
+				requireTold(func(flags ...string) e2e.Outcome { return pipe(stream, append(flags, "--unchecked")...) })
+			}
+			check(t, os.Remove(path+".manifest.json"))
+			if verified := e2e.Finish(t, e2e.Command(t, "verify", path)).Succeeded().Stdout; !strings.HasSuffix(trailer, verified) {
+				t.Errorf("as %s the export printed %s, and verify prints %s", format, trailer, verified)
+			}
+		}
+		folder := filepath.Join(t.TempDir(), "out")
+		c.Sluice("export", append(flags, "--format", "parquet", "--out", folder)...).Succeeded()
+		check(t, os.Remove(filepath.Join(folder, "_manifest.json")))
+		for _, path := range []string{folder, filepath.Join(folder, "part-00-00000.parquet")} {
+			requireTold(func(flags ...string) e2e.Outcome {
+				return c.Sluice("import", append(flags, "--dry-run", "--unchecked", path)...)
+			})
+		}
+
+		// CSV has no place for the word, so even raw samples must be stated.
+		text := c.Sluice("export", append(flags, "--format", "csv")...).Succeeded().Stdout
+		pipe(text).Exited(1, "--unchecked --as-raw -", "--unchecked --label derived=computed -")
+		pipe(text, "--unchecked", "--label", "meter=m").Exited(1, "--as-raw -", "--label derived=computed -")
+		pipe(text, "--unchecked", "--as-raw").Succeeded()
+		pipe(text, "--unchecked", "--label", "derived=computed").Succeeded()
+	}
+}
+
+func get(t *testing.T, url string) string {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	check(t, err)
+	response, err := http.DefaultClient.Do(request)
+	check(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	check(t, err)
+	return string(body)
 }
 
 func TestAFeedKeepsItsMappingFromTheDraftOn(t *testing.T) {
