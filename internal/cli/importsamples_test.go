@@ -58,6 +58,7 @@ func TestEachTableGivesItsSamplesOrACommandThatDoes(t *testing.T) {
 			status, printed := runInShell(t, fmt.Sprintf("sluice import --server %s %s '%s'", cluster.URL, flags, dir))
 			if saved := cluster.take(); status == 0 || saved != "" {
 				checkDraft(t, d, cluster, flags, dir, saved)
+				checkRows(t, d, cluster, flags, dir, saved)
 				return saved
 			}
 			answer, _, _ := strings.Cut(strings.TrimPrefix(d.Expected, "$ "), "\n")
@@ -66,6 +67,7 @@ func TestEachTableGivesItsSamplesOrACommandThatDoes(t *testing.T) {
 					runInShell(t, line)
 					saved := cluster.take()
 					checkDraft(t, d, cluster, flags+" "+answer, dir, saved)
+					checkRows(t, d, cluster, flags+" "+answer, dir, saved)
 					return "$ " + answer + "\n" + saved
 				}
 			}
@@ -94,6 +96,28 @@ func checkDraft(t *testing.T, d *datadriven.TestData, cluster *emptyCluster, fla
 	_, printed := runInShell(t, fmt.Sprintf("sluice import --server %s --mapping '%s' %s '%s'", cluster.URL, file, ownFlags, dir))
 	if got := cluster.take(); got != want {
 		t.Errorf("%s: the draft %s%s%ssaves\n%s", d.Pos, draft, preview, printed, got)
+	}
+}
+
+// checkRows imports each row of a lone table by itself, as a correction would. It may save only what the whole table did.
+func checkRows(t *testing.T, d *datadriven.TestData, cluster *emptyCluster, flags, dir, whole string) {
+	const fewRows = 8
+	path := filepath.Join(dir, "t.csv")
+	text, err := os.ReadFile(path)
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	// Under these flags the first line may be a title, or the user has said which of two rows a lone one is.
+	isSettled := regexp.MustCompile(`--drop-label title|--duplicates|--repeated-hour (first|last)`).MatchString(flags)
+	if err != nil || strings.Count(d.Input, `: "`) > 1 || len(lines) < 3 || isSettled {
+		return
+	}
+	for _, row := range lines[1:min(len(lines), 1+fewRows)] {
+		writeTable(t, path, lines[0]+"\n"+row)
+		runInShell(t, fmt.Sprintf("sluice import --server %s %s '%s'", cluster.URL, flags, dir))
+		for sample := range strings.Lines(cluster.take()) {
+			if !strings.Contains(whole, sample) {
+				t.Errorf("%s: under %q, the row %q by itself saves %s", d.Pos, lines[0], row, sample)
+			}
+		}
 	}
 }
 

@@ -38,7 +38,7 @@ func (f *tableFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.zone, "tz", "", "the `zone` of times that name none, such as Europe/Oslo or +05:30 (default UTC)")
 	flags.StringVar(&o.Duplicates, "duplicates", "", "for two values at one time in the input: `fail` (the default), first or last")
 	flags.StringVar(&o.RepeatedHour, "repeated-hour", "",
-		"for a local time that happens twice, unless the rows show which is meant: `fail` (the default), rows (by their order), first or last")
+		"for a local time that happens twice, unless the rows show which is meant: `fail` (the default), rows (by their order), unbroken (also by their neighbours), first or last")
 	flags.BoolVar(&o.IntervalEnd, "interval-end", false, "local times mark the end of an interval, which matters where the clocks change")
 	flags.StringVar(&o.AfterDash, "after-dash", "", "for times like 04:00-08:00, if the rows don't tell: `end` of a range, or offset from UTC")
 	flags.DurationVar(&o.Period, "period", 0, "`length` of the periods that a column counts from 1 each day, such as 30m")

@@ -24,6 +24,8 @@ type resolver struct {
 	key series.Key
 	// table is the first table that gives the series, or nil if only exports do.
 	table *origin
+	// unnamed is the first of the series' tables that has a lostName.
+	unnamed *origin
 	// file is the index in origins of the last sample's file.
 	file int64
 	out  chunk.Samples
@@ -56,7 +58,7 @@ func (r *resolver) add(key series.Key, samples []mapping.Sample) error {
 		if err := r.endSeries(); err != nil {
 			return err
 		}
-		r.key, r.table, r.file = append(r.key[:0], key...), nil, -1
+		r.key, r.table, r.unnamed, r.file = append(r.key[:0], key...), nil, nil, -1
 	}
 	for _, s := range samples {
 		if file := fileOf(s.Line); file != r.file {
@@ -108,14 +110,22 @@ func (r *resolver) keep(s mapping.Sample) error {
 	return nil
 }
 
-// noteOrigin records the table that gives the present series. It fails if another with a different title gave it too.
+// noteOrigin records the table that gives the present series. It fails if another gave it too, and differs in something that is left out.
 func (r *resolver) noteOrigin(file *origin) error {
 	switch {
 	case !file.isTable:
+		return nil
 	case r.table == nil:
 		r.table = file
 	case file.title != r.table.title:
 		return askAboutTitles(r.key, r.table, file)
+	}
+	switch {
+	case file.lostName == "":
+	case r.unnamed == nil:
+		r.unnamed = file
+	case file.lostName != r.unnamed.lostName:
+		return askAboutLostNames(r.key, r.unnamed, file)
 	}
 	return nil
 }

@@ -133,11 +133,12 @@ func TestTheOrderOfRowsSettlesTheRepeatedHour(t *testing.T) {
 		{"01:00,0 02:00,1 02:00,2 03:00,3", "", "![--repeated-hour rows]"},
 		{"03:00,3 02:00,2 02:00,1 01:00,0", mapping.ByRows, "23:00=0 00:00=1 01:00=2 02:00=3"},
 		{"01:00,0 02:00, 02:00,2 03:00,3", mapping.ByRows, "23:00=0 01:00=2 02:00=3"},
-		{"01:30,0 02:00,1", "", "![--repeated-hour rows]"},
+		{"01:30,0 02:00,1", "", "![--repeated-hour unbroken]"},
+		{"01:30,0 02:00,1", mapping.ByRows, "![--repeated-hour unbroken]"},
 		{"01:30,0 02:00,1", mapping.Last, "!the other one"},
 		{"02:15,4 03:00,5", mapping.First, "!the other one"},
-		{"01:30,0 02:00,1", mapping.ByRows, "23:30=0 00:00=1"},
-		{"02:30,4 03:00,5", mapping.ByRows, "01:30=4 02:00=5"},
+		{"01:30,0 02:00,1", mapping.Unbroken, "23:30=0 00:00=1"},
+		{"02:30,4 03:00,5", mapping.Unbroken, "01:30=4 02:00=5"},
 		{"01:00,0 02:00,1 03:00,3", "", "!--repeated-hour"},
 		{"01:00,0 02:00,1 03:00,3", mapping.Last, "23:00=0 01:00=1 02:00=3"},
 		{"01:00,0 02:00,1 03:00,3", mapping.First, "23:00=0 00:00=1 02:00=3"},
@@ -164,7 +165,7 @@ func TestTimesThatEndTheirIntervals(t *testing.T) {
 	} {
 		for told, want := range map[bool]string{true: `{__name__="kw"} ` + want, false: "!--interval-end"} {
 			cfg := piped("time,kw\n" + rows)
-			cfg.Mapping.Zone, cfg.Mapping.IntervalEnd, cfg.Mapping.RepeatedHour = newYork, told, mapping.ByRows
+			cfg.Mapping.Zone, cfg.Mapping.IntervalEnd, cfg.Mapping.RepeatedHour = newYork, told, mapping.Unbroken
 			got, _ := delivered(t, cfg)
 			require(t, got, want)
 		}

@@ -38,10 +38,19 @@ func TestTablesCatchMutants(t *testing.T) {
 		here, mapping, planners = "importer", "importer/mapping", "dev/e2e/planners"
 		madeUp, scripts         = "TestAMadeUpTableIsReadExactlyOrAskedAbout", "TestImportScripts"
 		corrections, titles     = "TestACorrectionReplacesWhatItCorrectsOrStops", "TestATitleNeverMergesSeries"
+		spelt, apart            = "TestACorrectionIsSpeltAsItsTableWas", "TestNothingThatTellsTablesApartIsLeftOut"
 	)
 	plant(t, map[string]mutation{
 		"an id is a reading":         {here, madeUp, mapping + "/refusals.go", "return v.hasOther && v.hasFraction", "return true"},
 		"a lone range is an offset":  {"cli", scripts, mapping + "/dash.go", `l.AfterDash == "" && ranges && offsets`, "false"},
+		"other cells move a point":   {here, spelt, mapping + "/rows.go", `isRead && mark == ","`, "false"},
+		"a late night is a range":    {here, spelt, mapping + "/dash.go", `if !c.ranges ||`, "if true ||"},
+		"a lone midnight is 00:00":   {here, spelt, mapping + "/placeholders.go", "!mayFollowOne ||", "true || !mayFollowOne ||"},
+		"neighbours place a row":     {here, spelt, here + "/repeatedhour.go", "isOnePass && !isChosen &&", "false &&"},
+		"a footer says nothing":      {here, apart, mapping + "/untimed.go", "&& !row.isSummary", "&& false"},
+		"a struct says nothing":      {here, apart, mapping + "/refusals.go", "c.unreadable && l.mayHideLabels(c)", "false"},
+		"a lost name says nothing":   {here, apart, here + "/duplicates.go", "file.lostName != r.unnamed.lostName", "false"},
+		"CSV is raw":                 {planners, "TestComputedValuesWithoutAManifestStayOutToo", here + "/computed.go", "isBareCSV(r) && keeps", "false && keeps"},
 		"units have no zone":         {here, madeUp, mapping + "/untimed.go", "offset != nil && *offset == 0", "offset != nil && false"},
 		"hours are series":           {here, "TestSomeColumnsOfADayAreReadAsAllAreOrAskedAbout", mapping + "/refusals.go", "if clockNames[c] {", "if clockNames[c] && false {"},
 		"no read waits for a shard":  {here, "TestTheComparisonIsRetried", here + "/saved.go", "< j.Cluster.RetryFor()", "< 0"},

@@ -18,8 +18,19 @@ type origin struct {
 	hasClocks bool
 	// isTable says that its series follow from its columns. Those of an export are spelt out.
 	isTable bool
-	// title is the text above its header, unless the user has settled that.
-	title string
+	// title is the text above its header and below its last reading, unless the user has settled that.
+	title     string
+	hasFooter bool
+	// lostName is mapping.Facts.LostName.
+	lostName string
+}
+
+// titleNoun is what a message calls the title.
+func (o *origin) titleNoun() string {
+	if o.hasFooter {
+		return "title or footer"
+	}
+	return "title"
 }
 
 type origins []origin
@@ -30,6 +41,12 @@ func (o *origins) enter(file origin) int64 {
 		*o = append(*o, file)
 	}
 	return int64(len(*o)-1) << lineBits
+}
+
+// addFooter makes a footer a part of the title of the file entered last.
+func (o origins) addFooter(footer string) {
+	file := &o[len(o)-1]
+	file.title, file.hasFooter = mapping.JoinLines(file.title, footer), true
 }
 
 func fileOf(line int64) int64 { return line >> lineBits }

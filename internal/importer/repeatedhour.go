@@ -86,7 +86,15 @@ func (r *resolver) settleHour() error {
 
 const offsetAdvice = "write those times with their offsets, as in 02:15:00+01:00"
 
-var byRows = mapping.Choice{Meaning: "the rows are whole, and in the order in which they were recorded", Flags: []string{"--repeated-hour", mapping.ByRows}}
+var (
+	byRows   = mapping.Choice{Meaning: "the rows are in the order in which they were recorded", Flags: []string{"--repeated-hour", mapping.ByRows}}
+	unbroken = mapping.Choice{Meaning: "the rows follow each other as they were recorded, with none left out", Flags: []string{"--repeated-hour", mapping.Unbroken}}
+
+	firstOrLast = []mapping.Choice{
+		{Meaning: "a time's only row, or its upper one, is the earlier", Flags: []string{"--repeated-hour", mapping.First}},
+		{Meaning: "it is the later", Flags: []string{"--repeated-hour", mapping.Last}},
+	}
+)
 
 // settleRows moves those of one file's rows that belong to the second pass.
 func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, next *mapping.Sample) error {
@@ -94,15 +102,16 @@ func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, 
 	upper, lower := cutTwins(rows)
 	second, ok := r.secondPass(previous, rows, next)
 	isSplitByOrderAlone := ok && previous == nil && next == nil && lower == nil && second != nil
+	hasReadings := slices.ContainsFunc(rows, func(s *mapping.Sample) bool { return !s.Absent })
 	choice := r.Mapping.RepeatedHour
 	isChosen := choice == mapping.First || choice == mapping.Last
 	// Rows within the hour show their order by stepping back. The two rows of an hourly table cannot, and a sort may swap them.
 	// Rows of one pass show it only by their neighbours, which in a correction may be any.
-	isOnePass := ok && (second == nil || len(second) == len(rows)) && slices.ContainsFunc(rows, func(s *mapping.Sample) bool { return !s.Absent })
+	isOnePass := ok && (second == nil || len(second) == len(rows)) && hasReadings
 	mayBeSwapped := len(upper) == 1 && len(lower) == 1 && (upper[0].Absent != lower[0].Absent || upper[0].Value != lower[0].Value)
 	local := time.UnixMilli(first.Time).In(r.Mapping.Zone).Format(time.DateTime)
 	switch {
-	case ok && mayBeSwapped && !isChosen && choice != mapping.ByRows:
+	case ok && mayBeSwapped && !isChosen && choice != mapping.ByRows && choice != mapping.Unbroken:
 		return &mapping.Question{
 			Reason: fmt.Sprintf("%s: the time %s happens twice in %v, where the clocks go back, and only the order of its two rows "+
 				"says which is which; a sort in a spreadsheet may have swapped them", r.origins.place(first.Line), local, r.Mapping.Zone),
@@ -113,20 +122,28 @@ func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, 
 		return &mapping.Question{
 			Reason: fmt.Sprintf("%s: the time %s happens twice in %v, and the rows around it suggest the other one than --repeated-hour %s",
 				r.origins.place(first.Line), local, r.Mapping.Zone, choice),
-			Choices: []mapping.Choice{byRows},
-			Hint:    "If they are not, " + offsetAdvice + ".",
+			Choices: []mapping.Choice{unbroken},
+			Hint:    "If they do not, " + offsetAdvice + ".",
 		}
-	case isOnePass && !isChosen && choice != mapping.ByRows:
+	case isOnePass && !isChosen && choice != mapping.Unbroken:
 		return &mapping.Question{
 			Reason: fmt.Sprintf("%s: the time %s happens twice in %v, where the clocks go back, and no row of %v steps back to show which is meant",
 				r.origins.place(first.Line), local, r.Mapping.Zone, r.key),
-			Choices: []mapping.Choice{byRows},
-			Hint:    "If they are not, as in a correction, " + offsetAdvice + ".",
+			Choices: []mapping.Choice{unbroken},
+			Hint:    "If they do not, as in a correction, " + offsetAdvice + ".",
 		}
 	case isSplitByOrderAlone && isChosen:
 		return fmt.Errorf("%s: by their order, the rows of %v are from both passes of the hour that happens twice, "+
 			"and by --repeated-hour from one; %s", r.origins.place(first.Line), r.key, offsetAdvice)
-	case ok || !slices.ContainsFunc(rows, func(s *mapping.Sample) bool { return !s.Absent }):
+	case ok && !isOnePass, !hasReadings:
+	case isChosen && r.Replace && r.Mapping.IsFeedsRepeatedHour && len(lower) < len(upper):
+		return &mapping.Question{
+			Reason: fmt.Sprintf("%s: the time %s happens twice in %v, and a correction of %v may have either row without the other",
+				r.origins.place(first.Line), local, r.Mapping.Zone, r.key),
+			Choices: firstOrLast,
+			Hint:    "If neither holds for all of them, " + offsetAdvice + ".",
+		}
+	case ok:
 	case choice == mapping.Last:
 		second = upper
 	case choice == mapping.First:
@@ -135,11 +152,8 @@ func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, 
 		return &mapping.Question{
 			Reason: fmt.Sprintf("%s: the time %s happens twice in %v, where the clocks go back, "+
 				"and the order of the rows of %v does not show which is meant", r.origins.place(first.Line), local, r.Mapping.Zone, r.key),
-			Choices: []mapping.Choice{
-				{Meaning: "a time's only row, or its upper one, is the earlier", Flags: []string{"--repeated-hour", mapping.First}},
-				{Meaning: "it is the later", Flags: []string{"--repeated-hour", mapping.Last}},
-			},
-			Hint: "If neither holds for all of them, " + offsetAdvice + ".",
+			Choices: firstOrLast,
+			Hint:    "If neither holds for all of them, " + offsetAdvice + ".",
 		}
 	}
 	for _, s := range second {

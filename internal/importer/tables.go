@@ -71,17 +71,21 @@ func (j *importJob) spoolSamples(ctx context.Context, in *input, r *files.Reader
 	if err := j.tables.add(r.Name, facts); err != nil {
 		return err
 	}
-	if facts.Title != "" {
-		j.notes.add(r.Name, fmt.Sprintf("the title %.200q is left out; a later file with these series needs "+
-			"--drop-label title, a --label title=… of its own, or a mapping", facts.Title))
-	}
+	j.noteLeftOut(r.Name, "title", facts.Title)
 	if !in.isPipe {
 		rows.Reopen = func() (table.Source, func(), error) { return j.reopenTable(in) }
 	}
-	from := origin{name: r.Name, isText: rows.IsCSV(), hasClocks: rows.HasClocks(), isTable: !facts.ListsLabels, title: facts.Title}
+	from := origin{
+		name: r.Name, isText: rows.IsCSV(), hasClocks: rows.HasClocks(), isTable: !facts.ListsLabels, title: facts.Title, lostName: facts.LostName,
+	}
 	for ctx.Err() == nil {
 		samples, err := rows.Next(ctx)
 		if errors.Is(err, io.EOF) {
+			if footer := rows.Footer(); footer != "" { // it follows some rows, so the file has been entered
+				j.origins.addFooter(footer)
+				j.tables.titled++
+				j.noteLeftOut(r.Name, "footer", footer)
+			}
 			return nil
 		} else if err != nil {
 			return err
@@ -93,11 +97,19 @@ func (j *importJob) spoolSamples(ctx context.Context, in *input, r *files.Reader
 		}
 		j.report.Absent += samples.Absent
 		j.report.Untimed += samples.Untimed
-		if err := j.spool.add(samples.Keys, samples.List, j.origins.enter(from)); err != nil || j.isTrial && len(samples.List) > 0 {
+		endsTrial := j.isTrial && len(samples.List) > 0 && rows.Footer() == ""
+		if err := j.spool.add(samples.Keys, samples.List, j.origins.enter(from)); err != nil || endsTrial {
 			return err
 		}
 	}
 	return context.Cause(ctx)
+}
+
+func (j *importJob) noteLeftOut(file, noun, text string) {
+	if text != "" {
+		j.notes.add(file, fmt.Sprintf("the %s %.200q is left out; a later file with these series needs "+
+			"--drop-label title, a --label title=… of its own, or a mapping", noun, text))
+	}
 }
 
 // table opens a file by its columns, and asks if its header is unclear.

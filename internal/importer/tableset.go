@@ -92,18 +92,32 @@ func askAboutTitles(key series.Key, a, b *origin) error {
 	describe := func(file *origin) string {
 		return cmp.Or(strings.TrimPrefix(fmt.Sprintf("%.100q", file.title), `""`), "none")
 	}
+	titles := "titles"
+	if a.hasFooter || b.hasFooter {
+		titles = "titles or footers"
+	}
 	return &mapping.Question{
-		Reason:  fmt.Sprintf("%s and %s both give %.300v, and their titles differ: %s and %s", a.name, b.name, key, describe(a), describe(b)),
-		Choices: []mapping.Choice{{Meaning: "the titles do not say whose the readings are", Flags: dropTitle}},
+		Reason:  fmt.Sprintf("%s and %s both give %.300v, and their %s differ: %s and %s", a.name, b.name, key, titles, describe(a), describe(b)),
+		Choices: []mapping.Choice{{Meaning: "the " + titles + " do not say whose the readings are", Flags: dropTitle}},
 		Hint:    `If they do, import each file with its own --label, or give a mapping file a pattern like "title": "Substation {substation}, *".`,
+	}
+}
+
+// askAboutLostNames is for two tables that give the same series, from columns with other names.
+func askAboutLostNames(key series.Key, a, b *origin) error {
+	return &mapping.Question{
+		Reason: fmt.Sprintf("%s and %s both give %.300v, but their headers call the readings %.60q and %.60q",
+			a.name, b.name, key, a.lostName, b.lostName),
+		Choices: []mapping.Choice{{Meaning: "those are two names for the same readings", Flags: []string{"--drop-label", mapping.ColumnLabel}}},
+		Hint:    "If they are not, import each file with its own --label column=NAME, or list both columns in a mapping file.",
 	}
 }
 
 // askAboutTitle is for a table that would join saved series, although its title may say that it is another's.
 func askAboutTitle(file *origin, cause string, alone, replaces bool) error {
 	q := &mapping.Question{
-		Reason:  fmt.Sprintf("%s: the title %.200q may say whose the readings are, and %s", file.name, file.title, cause),
-		Choices: []mapping.Choice{{Meaning: "without the title, into the saved series", Flags: dropTitle}},
+		Reason:  fmt.Sprintf("%s: the %s %.200q may say whose the readings are, and %s", file.name, file.titleNoun(), file.title, cause),
+		Choices: []mapping.Choice{{Meaning: "without the " + file.titleNoun() + ", into the saved series", Flags: dropTitle}},
 		Hint:    `A mapping file can take labels from titles, by a pattern like "title": "Substation {substation}, *".`,
 	}
 	if alone { // a label would hold for the other inputs too

@@ -46,7 +46,7 @@ func TestArrowsTypesAreRead(t *testing.T) {
 	}
 
 	list := typed(t, arrowgo.ListOf(arrowgo.PrimitiveTypes.Float64), "[1]")
-	requireOfFolder(t, write(t, map[string]string{"a": typed(t, arrowgo.PrimitiveTypes.Float64, "1.5"), "b": list}), "!can't be read in")
+	requireOfFolder(t, write(t, map[string]string{"a": typed(t, arrowgo.PrimitiveTypes.Float64, "1.5"), "b": list}), "![--drop-label x]")
 }
 
 // annotated is a type of Parquet under another logical type.

@@ -1,17 +1,19 @@
-# Import leaves out three things that can tell tables apart
+# Import left out three things that can tell tables apart
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** an independent tester (a model). 94bc2de8 has it too, unless noted.
 
-**How it showed.** Two tables with other times become one series, with exit status 0, if they differ only in one of these:
+**How it showed.** Two tables with other times became one series, with exit status 0, if they differed only in one of these:
 
 - A footer, `Meter A` or `Meter B`, under `--skip-untimed`. 94bc2de8 refused this pair.
-- A struct `tags` with the meter, in Parquet or Arrow, without a mapping file. A note says that the column is not read.
+- A struct `tags` with the meter, in Parquet or Arrow, without a mapping file. A note said that the column is not read.
 - Their one column of readings, with `--label __name__=load --value-column north --value-column south`.
 
-**Cause.** A title is known before the rows are read, and a footer only after them. Footers also have totals, which differ in every file. Structs are left out by their type. Two stated columns may be one reading under two names, and flags cannot say which is meant.
+**Cause.** A title is known before the rows are read, and a footer only after them. Footers also have totals, which differ in every file. Structs were left out by their type. Two stated columns may be one reading under two names, and flags cannot say which is meant.
 
-**Fix.** None was tried, for lack of time. A mapping file refuses the struct, and tells the two columns apart.
+**Fix.** Titles are compared only after all rows are sorted, so a footer now joins its file's title by then. Rows of totals stay out of it. A struct or a list must be dropped by name. The name of a column that its series lack is compared between files as a title is, and `--drop-label column` settles that.
 
-**Test.** `TestNothingThatTellsTablesApartIsLeftOut` in `internal/importer` is expected to fail.
+The third case also took place without `--value-column`, and between columns for times of day, such as `kwh 06:00` and `kvarh 08:00`. Both are refused too. Across runs, `--label __name__` is believed.
+
+**Test.** `TestNothingThatTellsTablesApartIsLeftOut` in `internal/importer`, and `TestAFooterNeverMergesSeries` in `internal/dev/e2e/planners`.

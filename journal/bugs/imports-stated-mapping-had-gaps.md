@@ -19,4 +19,4 @@ One fix also brought a panic at an empty column, which the tester's fuzzing foun
 
 **Test.** The last cases of each file in `internal/cli/testdata/import`, `TestAMappingFileDecidesEveryRole` in `internal/importer/mapping`, `TestTheOrderOfRowsSettlesTheRepeatedHour` in `internal/importer`, and `TestAHeaderKeepsTheSpellingThatTheClusterHas` in `internal/dev/e2e/planners`.
 
-**Cost.** Three more kinds of table need a flag. [Four spellings](a-correction-can-be-spelt-unlike-its-table.md) and [three omissions](import-leaves-out-three-things-that-tell-tables-apart.md) stay open.
+**Cost.** Three more kinds of table need a flag. [Four spellings](a-correction-can-be-spelt-unlike-its-table.md) and [three omissions](import-leaves-out-three-things-that-tell-tables-apart.md) were fixed later.

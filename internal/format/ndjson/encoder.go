@@ -96,6 +96,9 @@ func (e *Encoder) line(key series.Key, run []byte) error {
 		return err
 	}
 	e.text, e.stale = key.AppendJSON(append(e.text, `{"metric":`...)), false
+	if e.Computed != "" {
+		e.text = strconv.AppendQuote(append(e.text, `,"computed":`...), e.Computed)
+	}
 	if err := e.array(`,"timestamps":[`, run, (*Encoder).timestamps); err != nil {
 		return err
 	}
@@ -106,12 +109,6 @@ func (e *Encoder) line(key series.Key, run []byte) error {
 		if err := e.array(`,"stale":[`, run, (*Encoder).staleTimestamps); err != nil {
 			return err
 		}
-	}
-	if e.Computed != "" {
-		if err := e.makeRoom(strideBytes); err != nil {
-			return err
-		}
-		e.text = strconv.AppendQuote(append(e.text, `,"computed":`...), e.Computed)
 	}
 	if err := e.missingShards(); err != nil {
 		return err

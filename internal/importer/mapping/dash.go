@@ -10,34 +10,51 @@ import (
 )
 
 // learnDash decides whether cells like 04:00-08:00 are ranges, or times with an offset. It tries both on the first rows,
-// and asks if both fit.
+// and asks unless just one fits, and no part of the rows would fit only the other.
 func (l *layout) learnDash(c *column, first head) error {
 	if !c.most(isSpeltAsRange) {
 		return nil
 	}
 	cells := slices.DeleteFunc(slices.Clone(c.sample), func(text string) bool { return !isSpeltAsRange(text) })
+	// Only these have two meanings, and a correction may have no others.
+	doubtful := slices.DeleteFunc(slices.Clone(cells), func(text string) bool { return !mayEndInOffset(text) })
 	// Beside a date, one steady time of day may be a range of any length, as the gas day 06:00-06:00 is.
-	isSteadyClock := c == l.times.clock && len(slices.Compact(slices.Clone(cells))) == 1
-	ranges, offsets := fitRanges(cells) || isSteadyClock, fitOffsets(cells)
+	isSteadyClock := c == l.times.clock && len(slices.Compact(slices.Clone(doubtful))) == 1
+	ranges, offsets := fitRanges(doubtful) || isSteadyClock, fitOffsets(cells)
+	// The times of several zones fit neither way. They are offsets only if no part of them could pass for ranges.
+	areOffsetsOfZones := len(doubtful) == len(cells) && !slices.ContainsFunc(cells, func(text string) bool { return fitRanges([]string{text}) })
 	switch {
-	case !slices.ContainsFunc(cells, mayEndInOffset):
+	case len(doubtful) == 0:
 		c.ranges = true
-	case l.AfterDash == "" && ranges && offsets:
-		return &Question{
-			Reason: fmt.Sprintf("the column %s %swhich may end in an offset or be a range", list(c), l.cite(c, cells[0], first)),
-			Choices: []Choice{
-				{"ranges, each read as its start", []string{dashFlag, dashEnd}},
-				{"times with an offset from UTC", []string{dashFlag, dashOffset}},
-			},
-		}
-	case l.AfterDash != "" && l.AmongOthers && ranges != offsets && ranges != (l.AfterDash == dashEnd):
+	case l.AfterDash == "" && ranges && offsets, l.AfterDash == "" && !ranges && !offsets && !areOffsetsOfZones:
+		return askAboutDash(fmt.Sprintf("the column %s %s", list(c), l.cite(c, doubtful[0], first)))
+	case l.AfterDash == dashOffset && len(doubtful) < len(cells):
+		return fmt.Errorf("the column %s has ranges that can't end in an offset, so %s %s does not fit it", list(c), dashFlag, dashOffset)
+	case l.AfterDash != "" && l.AmongOthers && ranges != offsets && ranges != (l.AfterDash == dashEnd) && len(doubtful) == len(cells):
 		return fmt.Errorf("the column %s has cells like %.40q, which speak against %s; if the flag is for another table, "+
 			"import this one by itself", list(c), cells[0], dashFlag)
 	default:
-		allMayBeOffsets := !slices.ContainsFunc(cells, func(text string) bool { return !mayEndInOffset(text) })
-		c.ranges = l.AfterDash == dashEnd || !allMayBeOffsets || l.AfterDash == "" && ranges
+		c.ranges = l.AfterDash == dashEnd || l.AfterDash == "" && ranges
 	}
 	return nil
+}
+
+// checkRange refuses a range with its date that by itself would be read as a time with an offset. learnDash sees only some rows.
+func (l *layout) checkRange(c *column, text string) error {
+	if !c.ranges || l.AfterDash != "" || !isSpeltAsRange(text) || fitRanges([]string{text}) || !mayEndInOffset(text) {
+		return nil
+	}
+	return askAboutDash(fmt.Sprintf("the column %s has %.40q, ", list(c), text))
+}
+
+func askAboutDash(citation string) error {
+	return &Question{
+		Reason: citation + "which may end in an offset or be a range",
+		Choices: []Choice{
+			{"ranges, each read as its start", []string{dashFlag, dashEnd}},
+			{"times with an offset from UTC", []string{dashFlag, dashOffset}},
+		},
+	}
 }
 
 // cutRange returns the two times of day of a cell that ends like 08:00-09:00, 0800-0900 or 08-09, in milliseconds.

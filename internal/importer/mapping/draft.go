@@ -75,7 +75,9 @@ func NewDraft(source table.Source, stated, guessed Options) (Draft, error) {
 		return d, err
 	}
 	d.Guesses = len(f.removeMarks())
-	d.Options, err = f.options()
+	if d.Options, err = f.options(); guessed.RepeatedHour == Unbroken {
+		d.Options.RepeatedHour = Unbroken
+	}
 	return d, err
 }
 
@@ -145,6 +147,9 @@ func fileOf(o Options) *file {
 		Absent: o.Absent, SkipUntimed: o.SkipUntimed, Duplicates: chosen(o.Duplicates),
 		Decimal: o.Dialect.Decimal, DateOrder: o.Dialect.DateOrder, TimeUnit: o.Dialect.TimeUnit,
 		Encoding: o.CSV.Encoding, Header: o.CSV.Header, HeaderLine: o.CSV.HeaderLine,
+	}
+	if o.RepeatedHour == Unbroken {
+		f.RepeatedHour = ByRows
 	}
 	if o.Zone != nil {
 		f.Zone = o.Zone.String()

@@ -20,6 +20,8 @@ type Facts struct {
 	Missing map[string]error
 	// HasColumnLabel and LacksColumnLabel say that the number of its readings decides whether its series get ColumnLabel.
 	HasColumnLabel, LacksColumnLabel bool
+	// LostName is the name of the readings if their series do not have it, and the user has not said what becomes of it.
+	LostName string
 	// AsLabels are the choices that turn presumed readings into labels, for two rows with the same series and time.
 	AsLabels []Choice
 }
@@ -46,6 +48,13 @@ func (r *Reader) Facts() Facts {
 	isNamed := l.Labels[metricName] != "" || slices.ContainsFunc(l.labels, func(c *column) bool { return c.name == metricName })
 	if isNamed && l.slots == nil {
 		f.HasColumnLabel, f.LacksColumnLabel = l.namesColumns, !l.namesColumns && !l.values[0].words.isValue()
+	}
+	switch _, isSettled := l.Labels[ColumnLabel]; {
+	case isSettled:
+	case l.slots != nil && !l.FromFile:
+		f.LostName = strings.TrimRight(stemOf(l.values[0]), ":#")
+	case l.slots == nil && (isNamed || l.drops(metricName)) && !l.namesColumns && !nameOf(l.values[0].name).isValue():
+		f.LostName = strings.ToLower(l.values[0].name)
 	}
 	f.Spellings = l.otherSpellings(isNamed)
 	for _, c := range l.columns {

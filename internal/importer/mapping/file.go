@@ -143,12 +143,15 @@ func (f *file) options() (o Options, err error) {
 	o = Options{
 		FromFile: true, Title: f.Title, Labels: f.Labels, RepeatedHour: f.RepeatedHour, IntervalEnd: f.IntervalEnd, AfterDash: f.AfterDash,
 		PeriodsFromZero: f.PeriodsFromZero, PeriodsByClock: f.PeriodsByClock, ClockDigits: f.ClockDigits,
-		Absent: f.Absent, SkipUntimed: f.SkipUntimed, Duplicates: f.Duplicates,
+		Absent: f.Absent, SkipUntimed: f.SkipUntimed, Duplicates: f.Duplicates, IsFeedsRepeatedHour: true,
 		Dialect: cell.Dialect{Decimal: f.Decimal, DateOrder: f.DateOrder, TimeUnit: f.TimeUnit},
 		CSV:     csv.Options{Encoding: f.Encoding, Header: f.Header, HeaderLine: f.HeaderLine},
 	}
 	if o.Zone, err = ParseZone(f.Zone); err != nil || f.Zone == "" {
 		return o, errors.New(`"zone" must name the zone of the times, such as "Europe/Oslo" or "UTC"`)
+	}
+	if f.RepeatedHour == Unbroken {
+		return o, errors.New(`"repeated_hour" can't be "unbroken", since a correction leaves rows out; state "rows", and give the flag for the files that need it`)
 	}
 	if o.Period, err = time.ParseDuration(cmp.Or(f.Period, "0")); err != nil {
 		return o, errors.New(`"period" must be a length like "30m"`)
@@ -203,6 +206,7 @@ func (o Options) With(flags Options) Options {
 	o.PeriodsByClock, o.ClockDigits = o.PeriodsByClock || flags.PeriodsByClock, cmp.Or(flags.ClockDigits, o.ClockDigits)
 	o.SkipUntimed, o.AfterDash = o.SkipUntimed || flags.SkipUntimed, cmp.Or(flags.AfterDash, o.AfterDash)
 	o.Duplicates, o.RepeatedHour = cmp.Or(flags.Duplicates, o.Duplicates), cmp.Or(flags.RepeatedHour, o.RepeatedHour)
+	o.IsFeedsRepeatedHour = flags.RepeatedHour == ""
 	o.Dialect = cell.Dialect{
 		Decimal: cmp.Or(flags.Dialect.Decimal, o.Dialect.Decimal), DateOrder: cmp.Or(flags.Dialect.DateOrder, o.Dialect.DateOrder),
 		TimeUnit: cmp.Or(flags.Dialect.TimeUnit, o.Dialect.TimeUnit),

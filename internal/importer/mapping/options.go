@@ -38,8 +38,10 @@ const (
 	Fail  = "fail"
 	First = "first"
 	Last  = "last"
-	// ByRows is only for Options.RepeatedHour.
-	ByRows = "rows"
+	// ByRows and Unbroken are only for Options.RepeatedHour. ByRows says that no sort has moved a row, which holds
+	// for any part of a table too. Unbroken adds that no row is left out. That is false of a correction, so no mapping file may say it.
+	ByRows   = "rows"
+	Unbroken = "unbroken"
 )
 
 // A Role is what becomes of a column. Its text is the word for it in a mapping file.
@@ -117,6 +119,8 @@ type Options struct {
 	// Duplicates chooses between two values for one series and time. RepeatedHour chooses between the two meanings
 	// of a local time in the hour that the clocks show twice. Empty means Fail.
 	Duplicates, RepeatedHour string
+	// IsFeedsRepeatedHour says that a mapping file states RepeatedHour, for the whole tables of its feed, and no flag for this one.
+	IsFeedsRepeatedHour bool
 
 	// AmongOthers says that the options are for several tables, so that one may lack a column of labels or readings.
 	AmongOthers bool
@@ -135,8 +139,8 @@ func (o Options) Validate() error {
 		return errors.New("--day-start goes with times of day, and --period counts from midnight")
 	case !slices.Contains([]string{"", Fail, First, Last}, o.Duplicates):
 		return errors.New("--duplicates must be fail, first or last")
-	case !slices.Contains([]string{"", Fail, First, Last, ByRows}, o.RepeatedHour):
-		return errors.New("--repeated-hour must be fail, rows, first or last")
+	case !slices.Contains([]string{"", Fail, First, Last, ByRows, Unbroken}, o.RepeatedHour):
+		return errors.New("--repeated-hour must be fail, rows, unbroken, first or last")
 	}
 	return cmp.Or(o.Dialect.Validate(), o.CSV.Validate())
 }

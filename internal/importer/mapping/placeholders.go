@@ -2,14 +2,18 @@ package mapping
 
 import (
 	"cmp"
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
 )
+
+const endOfDay = "24:00"
 
 // placeholderDay matches the dates that Access, Excel, pandas, Java and .NET put before a bare time of day,
 // and those after them, which stand for 24:00.
@@ -54,6 +58,23 @@ func placeholderOf(c *column) int {
 	return slices.Min(days)
 }
 
+// checkMidnights refuses times of day that are all the midnight of a day which also follows a placeholder.
+// 1899-12-31 00:00 begins a day in Excel's tables, and ends one in those of Access.
+func (l *layout) checkMidnights(c *column, first head) error {
+	dayOf := func(text string) int { day, _ := cutPlaceholder(text); return day }
+	isMidnight := func(text string) bool {
+		at, err := cell.Clock(c.withoutPlaceholder(text))
+		return err != nil || at.Written()%cell.DayMillis == 0
+	}
+	mayFollowOne := c.placeholder == dayOf("1899-12-31") || c.placeholder == dayOf("1900-01-01")
+	showsPlaceholder := slices.ContainsFunc(c.sample, func(text string) bool { return !isMidnight(text) || dayOf(text) == c.placeholder+1 })
+	if !mayFollowOne || showsPlaceholder || l.DayStart != nil {
+		return nil
+	}
+	return AskForDayStart(fmt.Sprintf("the column %s %swhich may be 00:00 or 24:00, and has no other time to show which",
+		list(c), l.cite(c, c.sample[0], first)), time.Minute)
+}
+
 // withoutPlaceholder leaves a cell of another day as it is, which is then no time of day.
 func (c *column) withoutPlaceholder(text string) string {
 	switch day, rest := cutPlaceholder(text); day {
@@ -61,7 +82,7 @@ func (c *column) withoutPlaceholder(text string) string {
 		return cmp.Or(rest, "00:00")
 	case c.placeholder + 1:
 		if at, err := cell.Clock(cmp.Or(rest, "00:00")); err == nil && at.Written() == 0 {
-			return "24:00"
+			return endOfDay
 		}
 	}
 	return text

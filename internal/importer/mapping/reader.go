@@ -41,6 +41,8 @@ type Reader struct {
 	// heading is the first skipped row that follows one with a time, and so may say whose the next ones are.
 	heading      *skippedRow
 	hasTimedRows bool
+	// footer has the rows from heading on that may say whose the readings are.
+	footer []string
 }
 
 // A blockJob maps one block.

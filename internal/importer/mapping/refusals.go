@@ -138,8 +138,12 @@ func isFraction(text string) bool {
 
 // objection says what speaks against a column's role in the first rows as a whole, or returns "".
 func (l *layout) objection(c *column, first head) string {
-	if c.unreadable && l.FromFile {
+	switch {
+	case c.unreadable && l.FromFile:
 		return "holds lists or another type that can't be read, and the mapping does not drop it"
+	case c.unreadable && l.mayHideLabels(c):
+		return "holds structs, lists or another type that can't be read, and may say whose the readings are; " +
+			"if so, give what it holds columns of its own, or import each table with its own --label"
 	}
 	if c.role == "" || len(c.sample) == 0 || c == l.allLabels || c == l.stale || l.allLabels != nil && c.role == Drop {
 		return ""
@@ -173,6 +177,13 @@ func (l *layout) objection(c *column, first head) string {
 		return ""
 	}
 	return l.cite(c, c.sample[0], first) + why
+}
+
+// mayHideLabels reports whether neither the header nor the flags rule out that a column has labels in it.
+func (l *layout) mayHideLabels(c *column) bool {
+	rules := l.newRules()
+	isOmitted := rules.mayOmit && rules.statesLabels && rules.statesReadings
+	return !isOmitted && l.allLabels == nil && !c.words.is(remarkNames)
 }
 
 // cite quotes a cell of the first rows, with its line.

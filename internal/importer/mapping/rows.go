@@ -252,12 +252,35 @@ func (m *mapper) parseValue(c *column, text string) (v float64, absent bool, err
 		return 0, true, nil
 	}
 	v, err = m.parser.Number(text)
+	if m.parser.PreferPoint && m.Dialect.Decimal == "" {
+		if question := m.askAboutPoint(c, text, err == nil); question != nil {
+			return 0, false, question
+		}
+	}
 	if err == nil {
 		return v, false, nil
 	} else if truth, ok := parseBoolean(text); ok && (c.stated || c.words.isValue()) {
 		return truth, false, nil
 	}
 	return 0, false, m.askAboutValue(c, text, err)
+}
+
+// askAboutPoint is for a table in which 1.250 is a fraction unless a cell has a decimal comma. If one has, a correction
+// may lack that cell, so the mark must be stated. It returns nil for a number that is read as it would be by itself.
+func (m *mapper) askAboutPoint(c *column, text string, isRead bool) error {
+	var reason string
+	switch mark := m.parser.Known.Decimal; {
+	case isRead && mark == "," && strings.Count(text, ".") == 1 && !strings.Contains(text, ","):
+		reason = "has a point between thousands, as only the decimal commas of other cells show; by itself it would be a fraction"
+	case !isRead && mark == "." && strings.Contains(text, ",") && cell.IsNumber(text):
+		reason = "has a decimal comma, and an earlier one seemed to have a decimal point"
+	default:
+		return nil
+	}
+	return &Question{
+		Reason:  fmt.Sprintf("value %.40q (column %s) %s", text, list(c), reason),
+		Choices: []Choice{{"a decimal comma, here and in every correction", []string{"--decimal", ","}}},
+	}
 }
 
 func parseBoolean(text string) (value float64, ok bool) {

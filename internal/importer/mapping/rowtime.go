@@ -124,6 +124,9 @@ func (m *mapper) mainTime(row int) (cell.Time, error) {
 		return t, nil
 	}
 	if text := vector.Text(row); text != m.lastTimeText {
+		if err := m.checkRange(m.times.main, text); err != nil {
+			return cell.Time{}, err
+		}
 		t, err := m.parser.Time(m.times.main.timeText(text))
 		if errors.Is(err, cell.ErrNoTime) && !hasDigit(text) {
 			return t, err
@@ -189,6 +192,9 @@ func (m *mapper) addClock(day cell.Time, row int) (cell.Time, error) {
 	switch {
 	case text == "":
 		return day, emptyTime{}
+	case text == endOfDay && columns.clock.placeholder != 0 && m.DayStart != nil && *m.DayStart == 0:
+		return day, fmt.Errorf("%s has %.40q for 24:00, which by itself %s 00:00 would make 00:00; leave that flag out",
+			list(columns.clock), m.text(columns.clock, row), dayStartFlag)
 	case len(text) < columns.packedDigits && m.ClockDigits == 0 && cell.IsNumber(text) && (len(text) != 3 || columns.packedDigits > 4):
 		return day, askAboutClockDigits(columns.clock, text, columns.packedDigits)
 	case len(text) < columns.packedDigits && cell.IsNumber(text):

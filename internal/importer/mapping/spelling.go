@@ -24,6 +24,11 @@ func (l *layout) learnSpelling(first head) error {
 	if t.clock == nil && !t.hasTimeOfDay && t.half != nil {
 		return fmt.Errorf("the column %s has AM and PM, and none has times of day", list(t.half))
 	}
+	if t.clock != nil {
+		if err := l.checkMidnights(t.clock, first); err != nil {
+			return err
+		}
+	}
 	l.findZone()
 	if t.clock == nil || !t.clock.isNumeric() || l.Period != 0 {
 		return nil

@@ -16,6 +16,9 @@ const (
 	lineBreak = " / "
 )
 
+// JoinLines puts two parts of a title together. The first may be empty.
+func JoinLines(a, b string) string { return strings.TrimPrefix(a+lineBreak+b, lineBreak) }
+
 // A title is the lines above a table's header. Import does not interpret them: the user's pattern may take labels
 // from them, or a flag may settle them. Otherwise they may say whose the readings are, and the caller must see to it that
 // leaving them out merges no series.

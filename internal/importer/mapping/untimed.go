@@ -15,7 +15,12 @@ import (
 type skippedRow struct {
 	line int64
 	text string
+	// isSummary says that the row has only totals, and so does not say whose the readings are.
+	isSummary bool
 }
+
+// totalWord matches what stands before the totals of a table, or of one of its days.
+var totalWord = regexp.MustCompile(`(?i)^((grand|sub|daily) ?)?(totals?|sum|summe|gesamt|average|avg|mean|min(imum)?|max(imum)?|count):?$`)
 
 // ownClock matches a time of day that is no offset. A zone beside it, as in "Exported 08:00 UTC", is not that of the rows.
 var ownClock = regexp.MustCompile(`(^|[^-+\d])\d\d?:\d\d`)
@@ -58,8 +63,31 @@ func (m *mapper) skipUntimed(row int, cause error) error {
 	if m.out.Untimed++; m.out.Untimed == 1 {
 		m.out.firstUntimed = rowError{cause, row}
 	}
-	m.out.skipped = append(m.out.skipped, skippedRow{m.batch.Lines[row], line})
+	m.out.skipped = append(m.out.skipped, skippedRow{m.batch.Lines[row], line, m.isSummary(row)})
 	return nil
+}
+
+// isSummary is true for "Total, 41.5", and false for "Meter, 13".
+func (m *mapper) isSummary(row int) bool {
+	return !slices.ContainsFunc(m.columns, func(c *column) bool {
+		switch text := m.text(c, row); {
+		case c.folder, m.isAbsent(text), totalWord.MatchString(text):
+			return false
+		case c.role.isTime():
+			return !cell.IsTime(text)
+		default:
+			return c.role.isLabel() || !cell.IsNumber(text)
+		}
+	})
+}
+
+// Footer returns the skipped rows below the last reading so far, but for totals. Like Facts.Title, it may say whose
+// the readings are, and is empty if the user has settled that.
+func (r *Reader) Footer() string {
+	if _, isSettled := r.layout.Labels[TitleLabel]; isSettled || r.layout.allLabels != nil {
+		return ""
+	}
+	return strings.ToValidUTF8(strings.Join(r.footer, lineBreak), "?")
 }
 
 // hasWordForClock recognises a day's total, which has the date, and a word in place of the time of day.
@@ -75,6 +103,7 @@ func mayBeMisspeltTime(text string) bool {
 }
 
 // checkHeadings refuses a skipped row between rows of readings, which may be the title of those below it.
+// It gathers those that no reading follows.
 func (r *Reader) checkHeadings(samples *Samples) error {
 	if r.layout.drops(TitleLabel) || r.layout.Title == anyText {
 		return nil
@@ -82,6 +111,9 @@ func (r *Reader) checkHeadings(samples *Samples) error {
 	for _, row := range samples.skipped {
 		if r.heading == nil && (r.hasTimedRows || samples.firstTimed != 0 && samples.firstTimed < row.line) {
 			r.heading = &row
+		}
+		if r.heading != nil && !row.isSummary {
+			r.footer = append(r.footer, row.text)
 		}
 	}
 	r.hasTimedRows = r.hasTimedRows || samples.firstTimed != 0

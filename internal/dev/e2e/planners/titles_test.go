@@ -41,6 +41,26 @@ func TestATitleNeverMergesSeries(t *testing.T) {
 	}
 }
 
+func TestAFooterNeverMergesSeries(t *testing.T) {
+	t.Parallel()
+	c, user := up(t, 1), importer{T: t}
+	command := fmt.Sprintf("import --server %s --skip-untimed ", c.URL)
+	first := sheet(t, "time,kw|T1,1.5|Meter A")
+	user.must(command + first)
+	user.must(command + first)
+	out, ok := user.run(command + sheet(t, "time,kw|T2,2.5|Meter B"))
+	if ok {
+		t.Fatal("another meter's table is saved unasked")
+	}
+	user.must(user.choose(out, "title="))
+	user.must(command + sheet(t, "time,kvar|T1,3.5|Total,3.5"))
+	user.must(command + sheet(t, "time,kvar|T2,4.5|Total,4.5"))
+	got := c.Sluice("export", "--match", "*", "--all-time", "--format", "ndjson").Succeeded().Stdout
+	if !strings.Contains(got, "[1.5]") || !strings.Contains(got, "[2.5]") || !strings.Contains(got, "[3.5,4.5]") {
+		t.Errorf("the cluster holds %s", got)
+	}
+}
+
 func TestOneFlagSettlesAFeedsTitles(t *testing.T) {
 	t.Parallel()
 	c, user := up(t, 1), importer{T: t}
