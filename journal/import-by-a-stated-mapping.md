@@ -88,3 +88,7 @@ An export of computed values is known by its manifest, or by [a mark in its own 
 Exports of earlier releases have no mark, and without a manifest pass for raw samples. Only a mark on raw exports too could tell them apart. That would change every raw NDJSON line, and refuse each raw pipe from a server that is not yet upgraded, so it was not built. A table that pandas or a spreadsheet has made from an export is believed too.
 
 An independent tester (a model) then found [more cases of four kinds](bugs/imports-stated-mapping-had-gaps.md). Most were spellings and omissions, to which the rule had not yet been applied. The counts above are from before those fixes, which moved a few more tables to a printed command.
+
+The last [spellings](bugs/a-correction-can-be-spelt-unlike-its-table.md) and [omissions](bugs/import-leaves-out-three-things-that-tell-tables-apart.md) were closed by one more rule: **every part of a table that is taken is read as the whole is, or refused.** Where a part is also a common table of its own, as a lone `1.250` is, it is the whole that must state its spelling.
+Refusing every decimal comma in a comma-separated file was considered, since a correction may bring the first value above 999. That would stop unambiguous files, so a new `1.250` is a fraction unless the mapping says otherwise.
+A first draft asked about all times with three zones' offsets, and stopped one sound table of the tests. Now it asks only if some of them could pass for ranges. Of the 1,292 recorded cases, 228 needed no flag, and none of those has come to need one. Two CSV exports under `--unchecked` now need `--as-raw`.

@@ -1,6 +1,6 @@
-# Sums without a manifest passed for raw samples
+# Sums without a manifest pass for raw samples
 
-**Class:** wrong answer. **State:** fixed.
+**Class:** wrong answer. **State:** open for what earlier releases wrote, and otherwise fixed.
 
 **Found by** an independent tester (a model). 94bc2de8 has it too.
 
@@ -12,4 +12,4 @@
 
 Two more faults were nearby. With `--unchecked`, a `--label` that the series already had passed for one of their own. And `sluice verify` printed another trailer for a `native` or `arrow` pipe than the export had.
 
-**Test.** `TestComputedValuesWithoutAManifestStayOutToo` in `internal/dev/e2e/planners`, and `TestAPartInABucketSaysThatItsValuesAreComputed` in `internal/dev/e2e/bucket`.
+**Test.** `TestComputedValuesWithoutAManifestStayOutToo` in `internal/dev/e2e/planners`, and `TestAPartInABucketSaysThatItsValuesAreComputed` in `internal/dev/e2e/bucket`. `TestComputedValuesOfTheLastReleaseStayOutToo`, beside the first, is expected to fail.

@@ -5,12 +5,14 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // sheet writes a table that has bars for line feeds, and T1 and T2 for times.
@@ -207,6 +209,21 @@ func TestComputedValuesWithoutAManifestStayOutToo(t *testing.T) {
 		pipe(text, "--unchecked", "--as-raw").Succeeded()
 		pipe(text, "--unchecked", "--label", "derived=computed").Succeeded()
 	}
+}
+
+func TestComputedValuesOfTheLastReleaseStayOutToo(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	c.Sluice("import", sheet(t, "time,meter,kwh|2027-01-03 10:07,m,2.5|2027-01-03 10:22,m,2.5")).Succeeded()
+	sums := e2e.Finish(t, exec.CommandContext(t.Context(), e2e.Release(t, "94bc2de8"), "export", "--server", c.URL,
+		"--match", "kwh", "--step", "1h", "--agg", "sum", "--day", "2027-01-03", "--format", "ndjson")).Succeeded()
+	path := filepath.Join(t.TempDir(), "sums.ndjson")
+	check(t, os.WriteFile(path, []byte(sums.Stdout), 0o666))
+	knownbug.Expect(t, "pass for raw samples", func(t *testing.T) {
+		if _, ok := (importer{T: t}).run("import --dry-run " + path); ok {
+			t.Error("the sums pass for raw samples")
+		}
+	})
 }
 
 func get(t *testing.T, url string) string {
