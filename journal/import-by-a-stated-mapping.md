@@ -91,4 +91,4 @@ An independent tester (a model) then found [more cases of four kinds](bugs/impor
 
 The last [spellings](bugs/a-correction-can-be-spelt-unlike-its-table.md) and [omissions](bugs/import-leaves-out-three-things-that-tell-tables-apart.md) were closed by one more rule: **every part of a table that is taken is read as the whole is, or refused.** Where a part is also a common table of its own, as a lone `1.250` is, it is the whole that must state its spelling.
 Refusing every decimal comma in a comma-separated file was considered, since a correction may bring the first value above 999. That would stop unambiguous files, so a new `1.250` is a fraction unless the mapping says otherwise.
-A first draft asked about all times with three zones' offsets, and stopped one sound table of the tests. Now it asks only if some of them could pass for ranges. Of the 1,292 recorded cases, 228 needed no flag, and none of those has come to need one. Two CSV exports under `--unchecked` now need `--as-raw`.
+A first draft asked about all times with three zones' offsets, and stopped one sound table of the tests. Now it asks only if some of them could pass for ranges. Of the 1,292 recorded cases, 228 needed no flag, and none of those has come to need one. Two CSV exports under `--unchecked` now need `--as-raw`, and two files that begin or end in the repeated hour need `unbroken` in place of `rows`. Among the tables that Python's libraries write for the tests, the one with a list named `tags` now needs `--drop-label tags`.

@@ -92,7 +92,7 @@ func checkDraft(t *testing.T, d *datadriven.TestData, cluster *emptyCluster, fla
 	draft, _ := os.ReadFile(file) // or the import fails
 	writeTable(t, file, strings.ReplaceAll(string(draft), `"? `, `"`))
 	// These say something of one input, and so have no place in a mapping.
-	ownFlags := strings.Join(regexp.MustCompile(`--unchecked|--as-raw`).FindAllString(flags, -1), " ")
+	ownFlags := strings.Join(regexp.MustCompile(`--unchecked|--as-raw|--repeated-hour unbroken`).FindAllString(flags, -1), " ")
 	_, printed := runInShell(t, fmt.Sprintf("sluice import --server %s --mapping '%s' %s '%s'", cluster.URL, file, ownFlags, dir))
 	if got := cluster.take(); got != want {
 		t.Errorf("%s: the draft %s%s%ssaves\n%s", d.Pos, draft, preview, printed, got)

@@ -31,6 +31,10 @@ func TestImportReadsWhatPlannersToolsWrite(t *testing.T) {
 		if strings.HasPrefix(table.Name(), "date-time") { // no reserved name says that the column at is the time of day
 			args = append(args, "--time-column", "day", "--time-column", "at")
 		}
+		if strings.HasPrefix(table.Name(), "nested") {
+			c.Sluice("import", args...).Exited(1, "--drop-label tags")
+			args = append(args, "--drop-label", "tags")
+		}
 		saved := c.Sluice("import", args...).Succeeded()
 		if saved.Stdout != "3 samples saved; skipped 1 empty cell\n" {
 			t.Errorf("%s: %s", table.Name(), saved.Stdout)
