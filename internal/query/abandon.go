@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,15 +24,19 @@ const (
 )
 
 // abandon ends the descendants of a stream whose server, of the given tier, does not answer.
-func (e *Engine) abandon(t *topology.Topology, id uint64, tier int, shards []int) {
+func (e *Engine) abandon(t *topology.Topology, server *topology.Node, id uint64, tier int, shards []int) {
 	if tier == 0 {
 		return
 	}
-	for group := range groups(t, tier, shards) {
-		for _, node := range e.route(t, tier-1, group[0]).Nodes {
+	for group := range groups(t.TreeOf(server), tier, shards) {
+		nodes := routeOf(server, t, tier-1, group[0]).Nodes
+		if tier > 1 && !slices.ContainsFunc(nodes, e.cfg.Self.Is) {
+			nodes = append(nodes, e.cfg.Self)
+		}
+		for _, node := range nodes {
 			go callOr(
 				func(ctx context.Context) error { return feed.Abandon(ctx, e.cfg.Network, node, id) },
-				func() { e.abandon(t, id, tier-1, group) })
+				func() { e.abandon(t, node, id, tier-1, group) })
 		}
 	}
 }
@@ -41,7 +46,7 @@ func (e *Engine) AbandonTask(worker *topology.Node, task string) {
 	ctx, cancel := context.WithTimeout(context.Background(), cancelWait)
 	defer cancel()
 	if t := e.cfg.Topology.Snapshot(); !e.cfg.Network.Reaches(ctx, worker) && e.sweeps.Allow() {
-		e.sweep(t, streamOfTask(task), t.Height(), t.AllShards())
+		e.sweep(t, worker, streamOfTask(task), t.Height(), t.AllShards())
 	}
 }
 
@@ -50,18 +55,19 @@ func streamOfTask(task string) uint64 { return xxhash.Sum64String(task) }
 
 // sweep is abandon for streams that may be on any tier, since a worker skips those that it can.
 // Each child sweeps its own part, as it has the links for that.
-func (e *Engine) sweep(t *topology.Topology, id uint64, tier int, shards []int) {
-	e.abandon(t, id, tier, shards)
+func (e *Engine) sweep(t *topology.Topology, server *topology.Node, id uint64, tier int, shards []int) {
+	e.abandon(t, server, id, tier, shards)
 	if tier == 1 {
 		return
 	}
-	for group := range groups(t, tier, shards) {
+	for group := range groups(t.TreeOf(server), tier, shards) {
 		part := feed.OpenRequest{Tier: tier - 1, Ancestors: []uint64{id}}
 		part.Shards, part.ShardCount = group, t.GrownTo()
+		owner := routeOf(server, t, tier-1, group[0]).Nodes[0]
 		go callOr(func(ctx context.Context) error {
-			_, err := e.cfg.Network.Call(ctx, e.route(t, tier-1, group[0]).Nodes[0], sweepMethod, part.Encode())
+			_, err := e.cfg.Network.Call(ctx, owner, sweepMethod, part.Encode())
 			return err
-		}, func() { e.sweep(t, id, tier-1, group) })
+		}, func() { e.sweep(t, owner, id, tier-1, group) })
 	}
 }
 
@@ -75,7 +81,7 @@ func (e *Engine) answerSweep(ctx context.Context, from *topology.Node, request [
 	if err != nil {
 		return nil, err
 	}
-	e.sweep(j.topology, j.Ancestors[0], j.Tier, j.Shards)
+	e.sweep(j.topology, e.cfg.Self, j.Ancestors[0], j.Tier, j.Shards)
 	return nil, nil
 }
 

@@ -160,10 +160,10 @@ func (a *attempt) probe() hedge.Signs {
 func (a *attempt) drop() <-chan struct{} {
 	delete(a.run.attempts, a)
 	ended := a.stream.Close()
-	if engine, t, id, tier, shards := a.run.Engine, a.run.req.topology, a.id, a.tier, a.shards; !flow.IsClosed(ended) && tier > 0 {
+	if engine, t, node, id, tier, shards := a.run.Engine, a.run.req.topology, a.node, a.id, a.tier, a.shards; !flow.IsClosed(ended) && tier > 0 {
 		time.AfterFunc(cancelWait, func() {
 			if !flow.IsClosed(ended) {
-				engine.abandon(t, id, tier, shards)
+				engine.abandon(t, node, id, tier, shards)
 			}
 		})
 	}

@@ -32,6 +32,7 @@ import (
 	"kestrelgrid.example/sluice/internal/query/admission"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 	"kestrelgrid.example/sluice/internal/query/quorum"
+	"kestrelgrid.example/sluice/internal/query/sitewatch"
 )
 
 // Config is what an Engine needs.
@@ -60,9 +61,10 @@ type Engine struct {
 	spareCores int
 	sweeps     *rate.Limiter
 	// turn picks the replicas that this server reads far ahead from. It stays, and so do the links to them.
-	turn       int
-	confirming quorum.Server
-	lastRelay  atomic.Pointer[relay]
+	turn              int
+	confirming        quorum.Server
+	stopWatchingSites context.CancelFunc
+	lastRelay         atomic.Pointer[relay]
 
 	guests *admission.Guests
 	// own maps each delivery that runs to the id of its streams' first ancestor.
@@ -94,6 +96,7 @@ func NewEngine(cfg Config) *Engine {
 	e.watch = &watch{health: e.health, network: cfg.Network}
 	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
 	e.turn = slices.IndexFunc(cfg.Topology.Snapshot().Nodes, cfg.Self.Is)
+	e.stopWatchingSites = sitewatch.Watcher{Topology: cfg.Topology, Self: cfg.Self, Network: cfg.Network, Health: e.health, Turn: e.turn}.Start()
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)
 	cfg.Network.Handle(reachMethod, e.answerReach)
 	cfg.Network.Handle(relayMethod, e.answerRelay)
@@ -132,7 +135,7 @@ func (e *Engine) subtreeJob(ctx context.Context, req feed.OpenRequest) (streamJo
 	if req.Tier < 1 || req.Tier > t.Height() || len(req.Ancestors) == 0 {
 		return streamJob{}, fault.New(fault.Unavailable, "there is no tier %d in this node's topology", req.Tier)
 	}
-	return streamJob{OpenRequest: req, topology: t}, checkShards(t, req.Shards)
+	return streamJob{OpenRequest: req, topology: t, tree: t.TreeOf(e.cfg.Self)}, checkShards(t, req.Shards)
 }
 
 func checkShards(t *topology.Topology, shards []int) error {
@@ -187,6 +190,7 @@ func (e *Engine) owns(query uint64) bool {
 func (e *Engine) Close() {
 	e.Drain()
 	e.watch.stop()
+	e.stopWatchingSites()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, r := range e.results {

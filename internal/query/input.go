@@ -63,7 +63,7 @@ func (r *streamRun) openInput(spec quorum.InputSpec) *input {
 		in.limits.Floor = digestFloor // the run's floor has no more to spare
 	}
 	in.hedge = hedge.New(hedge.Config{
-		Route: spec.Route, Health: r.health, Patience: spec.Patience,
+		Route: spec.Route, Health: r.health, Patience: spec.Patience, StaysNear: spec.Role == quorum.Data,
 		Barred:   func(node *topology.Node) bool { return in.servesPeer(node) || r.quorums.Excludes(node) },
 		Answered: func(node *topology.Node) bool { return in.pings[node.Name] != nil && in.pings[node.Name]() },
 	}, time.Now())

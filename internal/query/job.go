@@ -45,6 +45,7 @@ type streamJob struct {
 	feed.OpenRequest
 	// topology is the snapshot that the job works on, from its start to its end.
 	topology *topology.Topology
+	tree     topology.Tree    // this server's, in that topology
 	plan     *promql.Plan     // set on the server that runs a client's PromQL
 	guest    *admission.Guest // set on every other server
 	// retention is the plan's, and like it outlasts a run.

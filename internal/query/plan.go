@@ -34,6 +34,8 @@ type streamRun struct {
 	rollCall rollCall
 	// relay, if set, is the root through which shards are read.
 	relay *topology.Node
+	// noDetourUntil has the shards whose detour has failed.
+	noDetourUntil map[int]time.Time
 	// missedShard says that the wait for some input has already failed.
 	missedShard bool
 	// racedReplica says that a replica may have two of the run's streams, for a moment. If it then
@@ -70,7 +72,7 @@ func (r *streamRun) merge(req stream.Request) stream.Source {
 	if req.Stage != nil && (r.req.resamples || r.readsSideBySide(req)) {
 		return promql.OpenShard(r.env, req, r.merge)
 	}
-	groups := slices.Collect(groups(r.req.topology, r.req.Tier, req.Shards))
+	groups := slices.Collect(groups(r.req.tree, r.req.Tier, req.Shards))
 	if r.inputs = len(groups); r.req.readAhead > 0 && r.inputs > 0 { // or all tasks would queue at the same few nodes
 		first := r.req.Ancestors[0] % uint64(r.inputs)
 		groups = slices.Concat(groups[first:], groups[:first])

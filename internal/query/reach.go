@@ -52,7 +52,7 @@ func (e *Engine) jobFor(t *topology.Topology, req stream.Query, who Client) stre
 	if e.cfg.Confirmed != nil {
 		req.Confirmed = e.cfg.Confirmed(t.Placement(), req.Shards)
 	}
-	j := streamJob{OpenRequest: feed.OpenRequest{Request: req.Request, Ancestors: []uint64{e.newStreamID()}}, topology: t, plan: who.Plan}
+	j := streamJob{OpenRequest: feed.OpenRequest{Request: req.Request, Ancestors: []uint64{e.newStreamID()}}, topology: t, tree: t.TreeOf(e.cfg.Self), plan: who.Plan}
 	if who.TaskID != "" {
 		j.Ancestors[0] = streamOfTask(who.TaskID)
 	}
@@ -78,7 +78,7 @@ func (e *Engine) tierForTask(t *topology.Topology, req stream.Request, plan *pro
 	switch {
 	case (plan == nil || plan.OnlyResamples()) && len(req.Shards) <= children:
 		return 1
-	case (plan == nil || !plan.CombinesSeries()) && len(t.Tier(1)) <= children:
+	case (plan == nil || !plan.CombinesSeries()) && len(t.TreeOf(e.cfg.Self).Tier(1)) <= children:
 		return 2
 	default:
 		return t.Height()

@@ -73,7 +73,7 @@ func (r *streamRun) standIns(shard int) []*topology.Node {
 	t := r.req.topology
 	servers := r.route(t, 1, shard).Nodes
 	for tier := 2; tier < t.Height(); tier++ {
-		servers = append(servers, t.Tier(tier)[t.Owner(tier, shard)])
+		servers = append(servers, r.req.tree.Tier(tier)[r.req.tree.Owner(tier, shard)])
 	}
 	if t.Height() > 1 && r.req.Parent != nil {
 		servers = append(servers, t.Tier(t.Height())...)

@@ -71,11 +71,14 @@ func (s *residueSource) turnToRelay(missing relayError) {
 }
 
 func (s *residueSource) openRelay(req stream.Request) {
-	r := s.run
+	s.openSubtree(req, hedge.Route{Tier: 1, Shard: s.shard, Nodes: []*topology.Node{s.run.relay}}, s.shouldLeaveRelay)
+}
+
+// openSubtree has another server do a leaf's job for the shard, until that fails or shouldLeave.
+func (s *residueSource) openSubtree(req stream.Request, route hedge.Route, shouldLeave func() bool) {
 	req.AllowPartial = false // a gap is this server's to make
-	req.Modulus, req.KnownEdit, req.ShardWait = 0, 0, r.req.ShardWait
-	route := hedge.Route{Tier: 1, Shard: s.shard, Nodes: []*topology.Node{r.relay}}
-	s.relayed = r.openInput(quorum.InputSpec{Request: req, Route: route, IsObsolete: s.shouldLeaveRelay})
+	req.Modulus, req.KnownEdit, req.ShardWait = 0, 0, s.run.req.ShardWait
+	s.relayed = s.run.openInput(quorum.InputSpec{Request: req, Route: route, IsObsolete: shouldLeave})
 	s.Source = s.relayed
 }
 
@@ -91,6 +94,10 @@ func (s *residueSource) shouldLeaveRelay() bool {
 func (s *residueSource) leaveRelay() {
 	s.run.relay = nil
 	s.run.lastRelay.Store(nil)
+	s.leaveSubtree()
+}
+
+func (s *residueSource) leaveSubtree() {
 	rest := s.relayed.rest
 	s.relayed.Close()
 	s.relayed = nil

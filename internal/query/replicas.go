@@ -15,8 +15,12 @@ import (
 
 // Replicas returns a shard's replicas in the order data, witness, spare. The query's random id varies that.
 // But a run that reads ahead takes the data from its own machine if it can, and otherwise does as the run before it.
+// With sites, the distance alone decides: the data is from this site, and the witness in the nearest other.
 func (r *streamRun) Replicas(t *topology.Topology, shard int) hedge.Route {
 	route := r.route(t, 0, shard)
+	if t.SiteOf(r.cfg.Self) != "" {
+		return route
+	}
 	nodes, turn := slices.Clone(route.Nodes), route.Shard+int(r.req.Ancestors[0]>>48)
 	first := route.Nodes
 	if r.req.Tally != nil { // which the same two may remember

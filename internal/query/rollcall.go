@@ -47,6 +47,9 @@ func (r *streamRun) tickRollCall(now time.Time) {
 		seen := a.stream.Liveness()
 		if _, open := r.attempts[a]; !open || seen.Heard != heard || !seen.EndedAt.IsZero() {
 			delete(call.missing, a)
+		} else if site, _ := r.health.Site(a.node.Rack); site.IsSilent && a.input.hedge.State() == hedge.Flowing {
+			delete(call.missing, a) // however many they are, overload is not the cause
+			a.input.move(now)
 		} else {
 			timeout = max(timeout, hedge.SilentTicks(seen.RoundTrip))
 		}

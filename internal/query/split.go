@@ -24,6 +24,8 @@ type residueSource struct {
 	// The Source is one of these until the split.
 	whole   *quorum.Reader
 	relayed *input
+	// isDetour says that relayed leads to another site, and not to another root.
+	isDetour bool
 	// hasTurned says that no data has come since the last turn to a relay. Further turns might then go on for ever.
 	hasTurned bool
 }
@@ -44,6 +46,10 @@ func (s *residueSource) openReplicas(req stream.Request) {
 		s.Source = r.openHalves(residue, req)
 		return
 	}
+	if via := r.detourFor(residue.Remainder); via != "" {
+		s.openDetour(via, req)
+		return
+	}
 	s.whole = r.quorums.Open(residue, req)
 	if s.Source = s.whole; req.Tally != nil {
 		s.Source = s.whole.Tally()
@@ -59,12 +65,19 @@ func (r *streamRun) openHalves(residue series.Residue, req stream.Request) strea
 func (s *residueSource) Next() (stream.Record, error) {
 	record, err := s.Source.Next()
 	if s.relayed != nil && (fault.Is(err, fault.Unavailable) || fault.Is(err, fault.ShardUnavailable) || errors.Is(err, quorum.ErrObsolete)) {
-		s.leaveRelay()
+		if s.isDetour {
+			s.leaveDetour(err)
+		} else {
+			s.leaveRelay()
+		}
 		return s.Next()
 	}
 	switch {
 	case err == nil:
 		s.hasTurned = s.hasTurned && record.Kind() == stream.Progress
+	case errors.Is(err, errCutLink):
+		s.openReplicas(s.leaveQuorum())
+		return s.Next()
 	case errors.Is(err, quorum.ErrSplit):
 		s.divide()
 		return s.Next()

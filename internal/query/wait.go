@@ -21,8 +21,11 @@ var errLookupIsSlow = errors.New("the replica is slow")
 // whole run, and awaitFrame does the I/O for the hedge.Machine that decides which nodes to ask.
 func (in *input) awaitFrame() error {
 	in.starved = false
+	isReturning := in.primary != nil && in.hedge.TryReturn(time.Now())
 	if a := in.primary; a != nil {
-		if frame, ok, _ := a.stream.Poll(); ok {
+		if isReturning {
+			a.stream.Signal() // frames that it has at hand must be seen if the trial fails
+		} else if frame, ok, _ := a.stream.Poll(); ok {
 			return in.accept(a, frame)
 		}
 		a.seen = a.stream.Liveness()
@@ -31,7 +34,7 @@ func (in *input) awaitFrame() error {
 	in.starved = in.node != nil
 	r.waiting.Add(1)
 	r.timer.Reset(hedge.Tick)
-	err := in.wait()
+	err := in.wait(isReturning)
 	r.timer.Stop()
 	r.waiting.Add(-1)
 	r.out.WaitsFor("")
@@ -39,7 +42,7 @@ func (in *input) awaitFrame() error {
 	if err == nil {
 		return nil
 	}
-	if in.hangUp(); !in.deadline.IsZero() || errors.Is(err, quorum.ErrObsolete) {
+	if in.hangUp(); !in.deadline.IsZero() || errors.Is(err, quorum.ErrObsolete) || errors.Is(err, errCutLink) {
 		return err
 	}
 	r.missedShard = true
@@ -49,17 +52,15 @@ func (in *input) awaitFrame() error {
 	return err
 }
 
-func (in *input) wait() error {
+// wait ends with a frame or an error. isReturning says that the machine has begun the wait itself.
+func (in *input) wait(isReturning bool) error {
 	if in.isOverdue() { // many waits may each be too short for a tick
 		return errLookupIsSlow
 	}
 	r, m, last := in.run, in.hedge, time.Now()
-	err := m.Dry(last)
-	if err == nil && in.primary != nil {
-		if since := in.primary.silentSince(); r.missedShard && !since.IsZero() { // shards that froze together are waited for together
-			m.Backdate(nil, since)
-		}
-		err = in.poll(in.primary) // it may have ended, or need a larger window
+	var err error
+	if !isReturning {
+		err = in.reportDry(last)
 	}
 	for err == nil && m.State() != hedge.Flowing {
 		if err := in.follow(); err != nil {
@@ -88,6 +89,16 @@ func (in *input) wait() error {
 		last = now
 	}
 	return err
+}
+
+func (in *input) reportDry(now time.Time) error {
+	if err := in.hedge.Dry(now); err != nil || in.primary == nil {
+		return err
+	}
+	if since := in.primary.silentSince(); in.run.missedShard && !since.IsZero() { // shards that froze together are waited for together
+		in.hedge.Backdate(nil, since)
+	}
+	return in.poll(in.primary) // it may have ended, or need a larger window
 }
 
 // follow opens and closes attempts until they are on the nodes that the machine names.
@@ -217,6 +228,9 @@ func (in *input) tick() error {
 	r, m := in.run, in.hedge
 	if in.isOverdue() {
 		return errLookupIsSlow
+	}
+	if m.Route.Tier == 0 && in.role != quorum.Lookup && r.detourFor(m.Route.Shard) != "" {
+		return errCutLink
 	}
 	r.pump.Flush()
 	signs := in.primary.probe()

@@ -32,6 +32,8 @@ type setup struct {
 	// machines, if not zero, is how many the nodes are spread over. link, if not zero, is the rate of each.
 	machines int
 	link     float64
+	// sites, if set, has the round trips between three sites: 0-1, 0-2 and 1-2. The nodes take turns among those.
+	sites []time.Duration
 	// task makes each query a range of an export. A server then reads up to children shards or leaves itself.
 	task     bool
 	children int
@@ -63,6 +65,8 @@ type cluster struct {
 	growth   *growth
 	// editRecords counts those that replicas have sent.
 	editRecords atomic.Int64
+	// home is the index of the root that clients ask first.
+	home int
 
 	mu        sync.Mutex
 	running   map[string]*process
@@ -92,6 +96,7 @@ func (p *process) streams() int {
 func startCluster(t *testing.T, s setup) *cluster {
 	c := &cluster{setup: s, t: t, topology: topology.New(s.shape), fabric: newFabric(s.latency, s.rate), running: map[string]*process{}}
 	c.place()
+	c.placeInSites()
 	c.growth = newGrowth(c.topology)
 	for _, node := range c.topology.Nodes {
 		c.start(node.Name)
@@ -265,7 +270,7 @@ func (s coldScan) Next() (stream.Record, error) {
 }
 
 func (c *cluster) dial(from, to string) (net.Conn, error) {
-	time.Sleep(2 * c.latency)
+	time.Sleep(2*c.latency + 3*c.fabric.farTrip(from, to)) // as for TCP, TLS and the upgrade
 	p := c.process(to)
 	if p == nil || !c.fabric.mayDial(from) {
 		return nil, errors.New("connection refused")

@@ -21,6 +21,10 @@ type fabric struct {
 	writes   atomic.Int64
 	writesBy map[string]int
 	links    map[string]*machineLink // by node; nil unless links have a size
+	// siteOf numbers the site of each node, and trips is setup.sites. across counts the bytes between sites.
+	siteOf map[string]int
+	trips  []time.Duration
+	across atomic.Int64
 
 	frozen map[string]int // by node: neither reads nor writes
 	deaf   map[string]int // by node: what is sent to it is held up
@@ -54,6 +58,14 @@ func (f *fabric) awaitDisk(name string) {
 	for f.hung[name] > 0 {
 		f.changed.Wait()
 	}
+}
+
+// farTrip returns what the distance between two nodes' sites adds to a round trip.
+func (f *fabric) farTrip(from, to string) time.Duration {
+	if a, b := f.siteOf[from], f.siteOf[to]; a != b {
+		return f.trips[a+b-1]
+	}
+	return 0
 }
 
 func (f *fabric) mayDial(name string) bool {
@@ -139,7 +151,10 @@ func (p *pipe) write(b []byte) {
 		}
 		ahead = &to.in
 	}
-	due := p.busyUntil.Add(p.latency)
+	due := p.busyUntil.Add(p.latency + p.farTrip(p.from, p.to)/2)
+	if p.siteOf[p.from] != p.siteOf[p.to] {
+		p.across.Add(int64(len(b)))
+	}
 	p.packets = append(p.packets, packet{b, due, ahead})
 	time.AfterFunc(due.Sub(now), p.arrive)
 }

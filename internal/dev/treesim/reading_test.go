@@ -36,6 +36,7 @@ type reading struct {
 	// longestPause is between frames, after the first.
 	longestPause time.Duration
 	paused       time.Duration // in all pauses of over 30 ms
+	bytes        int           // of all frames
 	decoder      chunk.Decoder
 }
 
@@ -96,7 +97,7 @@ func (c *cluster) read(ctx context.Context, req stream.Query, each func(frames i
 				req.Shards = append(req.Shards, shard)
 			}
 		}
-		err := c.readFrom(ctx, roots[try%len(roots)], req, r, func() {
+		err := c.readFrom(ctx, roots[(c.home+try)%len(roots)], req, r, func() {
 			if frames++; each != nil {
 				each(frames)
 			}
@@ -134,6 +135,7 @@ func (c *cluster) readFrom(ctx context.Context, root *topology.Node, req stream.
 				r.paused += time.Since(asked)
 			}
 		}
+		r.bytes += len(frame.Bytes)
 		for rest := frame.Bytes; len(rest) > 0 && err == nil; {
 			var record stream.Record
 			if record, rest, err = stream.Cut(rest); err == nil {

@@ -80,6 +80,9 @@ func (n *Network) openStream(to *topology.Node, request []byte, first flow.Grant
 // Ready signals that Poll or Need may have news.
 func (in *Inbound) Ready() <-chan struct{} { return in.ready }
 
+// Signal makes Ready signal, for a caller that stops polling while frames may be left.
+func (in *Inbound) Signal() { flow.Signal(in.ready) }
+
 // Poll returns the next frame, if it has come. After the last frame it returns
 // io.EOF if the sender ended the stream whole, and another error in any other case.
 func (in *Inbound) Poll() (frame Frame, ok bool, err error) {

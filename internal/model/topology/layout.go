@@ -162,6 +162,7 @@ func (t *Topology) With(l Layout) *Topology {
 		return (n.IsSpare() || n.Role != Storage) && slices.Contains(l.Removed, n.Name)
 	})
 	next.indexNames()
+	next.indexSites()
 	return &next
 }
 

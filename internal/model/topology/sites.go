@@ -28,6 +28,14 @@ func (s Sites) Of(n *Node) string {
 	return ""
 }
 
+// SiteOf is Sites.Of for a node that may be from an earlier snapshot, which need not have known its machine's rack.
+func (t *Topology) SiteOf(n *Node) string {
+	if len(t.Sites) == 0 {
+		return ""
+	}
+	return t.Sites.Of(cmp.Or(t.Node(n.Name), n))
+}
+
 // Without returns the sites in which none of the nodes is, in the order of s.
 func (s Sites) Without(nodes []*Node) Sites {
 	return slices.DeleteFunc(slices.Clone(s), func(site string) bool {

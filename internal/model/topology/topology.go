@@ -111,6 +111,8 @@ type Topology struct {
 	replicas [][Replicas]*Node
 	tiers    [][]*Node
 	workers  []*Node
+
+	siteTiers map[string][][]*Node
 }
 
 // Fingerprint sums up the settings that decide what a query returns. Nodes
@@ -136,15 +138,8 @@ func (t *Topology) Height() int { return len(t.tiers) }
 // Tier returns the query servers at a height from 1 to Height, in the file's order.
 func (t *Topology) Tier(tier int) []*Node { return t.tiers[tier-1] }
 
-// Owner returns the index, in Tier(tier), of the server that serves shard by
-// default. Each server owns a run of the servers below it, so subtrees nest.
-func (t *Topology) Owner(tier, shard int) int {
-	index, of := shard, t.Shards
-	for _, servers := range t.tiers[:tier] {
-		index, of = index*len(servers)/of, len(servers)
-	}
-	return index
-}
+// Owner is Tree.Owner for the tree of all servers.
+func (t *Topology) Owner(tier, shard int) int { return t.TreeIn("").Owner(tier, shard) }
 
 func (t *Topology) indexNames() {
 	t.byName, t.byID = make(map[string]*Node, len(t.Nodes)), make(map[uint64]*Node, len(t.Nodes))
@@ -176,6 +171,7 @@ func (t *Topology) index() {
 		}
 		t.tiers[n.Tier-1] = append(t.tiers[n.Tier-1], n)
 	}
+	t.indexSites()
 }
 
 // WithNodes returns a topology with t's settings and other nodes, which it keeps. A node that differs must be a copy.

@@ -26,9 +26,11 @@ type candidate struct {
 	node      *topology.Node
 	delivered bool
 	onTrial   bool // it was opened because the primary seemed slow
+	isReturn  bool // it was opened because the primary is in another site
 	// Ticks of this wait: in all, since the node last worked, and since it was last heard.
 	ticks, idle, quiet int
 	silences           int // as observe last returned
+	handshake          int // the further ticks that it takes to reach a node in another site
 }
 
 // observe counts a tick. It returns how long the node has been quiet, in multiples of the time that means silence.
@@ -44,7 +46,7 @@ func (c *candidate) observe(s Signs) (silences int) {
 	} else if c.ticks == 1 {
 		c.quiet += int(s.Unanswered / Tick)
 	}
-	c.silences = c.quiet / SilentTicks(s.RoundTrip)
+	c.silences = c.quiet / (SilentTicks(s.RoundTrip) + c.handshake)
 	return c.silences
 }
 
@@ -123,7 +125,10 @@ func (m *Machine) next(now time.Time) (best *topology.Node, bestRank rank) {
 			continue
 		}
 		rank, answered := m.Health.rank(now, node), m.Answered(node)
-		if node.Is(m.Route.Self) {
+		switch isSelf := node.Is(m.Route.Self); {
+		case m.Route.HasSites && (isSelf || m.isFar(node)):
+			rank, answered = max(rank, standIn), false
+		case isSelf:
 			rank = lastResort
 		}
 		if best == nil || answered && !bestAnswered || answered == bestAnswered && rank < bestRank {

@@ -20,6 +20,8 @@ type Route struct {
 	Nodes []*topology.Node
 	// Self is the parent, if it is among Nodes only to do the subtree's job as a last resort.
 	Self *topology.Node
+	// HasSites says that the last Nodes are in other sites. Self is preferred to those.
+	HasSites bool
 }
 
 // Preferring returns r with node as its default.
@@ -44,7 +46,8 @@ const (
 	healthy rank = iota
 	failed       // it says no at once, so asking again costs next to nothing
 	slow
-	stuck // it answers, but does not do its work
+	standIn // with sites: the parent itself, or a server in another site
+	stuck   // it answers, but does not do its work
 	lastResort
 	silent // asking costs a timeout
 )
@@ -66,17 +69,18 @@ type Health struct {
 	Switches, Races atomic.Int64
 
 	// Overload makes every node look bad. Without budgets, the spares would add to it.
-	silenceBudget, trialBudget *rate.Limiter
-	announce                   func(Suspect)
+	silenceBudget, trialBudget, returnBudget *rate.Limiter
+	announce                                 func(Suspect)
 
 	mu       sync.Mutex
 	suspects map[string]Suspect
+	sites    map[string]Site // the other ones
 }
 
 // NewHealth returns a Health that calls announce with each new suspect.
 func NewHealth(announce func(Suspect)) *Health {
 	return &Health{
-		silenceBudget: rate.NewLimiter(4, 16), trialBudget: rate.NewLimiter(0.5, 8),
+		silenceBudget: rate.NewLimiter(4, 16), trialBudget: rate.NewLimiter(0.5, 8), returnBudget: rate.NewLimiter(4, 16),
 		announce: announce, suspects: make(map[string]Suspect),
 	}
 }
@@ -94,6 +98,17 @@ func (h *Health) Stuck(now time.Time, node *topology.Node) {
 // Failed records that node has broken a stream.
 func (h *Health) Failed(now time.Time, node *topology.Node, reason string) {
 	h.blame(now, node, failed, reason)
+}
+
+// IsSilent reports whether a node, or its whole site, is known not to answer.
+func (h *Health) IsSilent(now time.Time, node *topology.Node) bool {
+	return h.rank(now, node) == silent
+}
+
+// IsDown reports whether a node is silent, or has just failed a stream.
+func (h *Health) IsDown(now time.Time, node *topology.Node) bool {
+	rank := h.rank(now, node)
+	return rank == failed || rank == silent
 }
 
 // SilentNodes returns the nodes that are avoided now for their silence.
@@ -142,6 +157,9 @@ func (h *Health) clear(node *topology.Node, ranks ...rank) {
 func (h *Health) rank(now time.Time, node *topology.Node) rank {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.sites[node.Rack].IsSilent {
+		return silent
+	}
 	if suspect := h.suspects[node.Name]; now.Before(suspect.until) {
 		return suspect.rank
 	}

@@ -22,6 +22,7 @@ import (
 //	Flowing         Waiting   the input runs dry
 //	Waiting         Racing    the primary is silent, or stuck
 //	Waiting         Trying    the primary is slow
+//	Flowing         Trying    the primary is in another site, and a node in this one may be back
 //	Trying          Racing    the spare's head start is over
 //	Racing, Trying  Waiting   either node fails, or the spare is silent
 //	Racing          Racing    both are stuck, and another node has its turn
@@ -66,6 +67,8 @@ type Config struct {
 	Health *Health
 	// Patience is how long the input may be without a working node.
 	Patience time.Duration
+	// StaysNear says that the input carries data, and so returns to this server's site when it can.
+	StaysNear bool
 	// Barred reports whether a node serves the replica that this input must confirm.
 	Barred func(*topology.Node) bool
 	// Answered reports whether a node has answered since the Action PingSpares.
@@ -90,6 +93,7 @@ type Machine struct {
 	primary, spare candidate
 	pace           pace
 	wait           wait
+	absence        absence
 	replaced       bool // a primary has been given up
 }
 
@@ -138,14 +142,18 @@ func (m *Machine) Spare() *topology.Node { return m.spare.node }
 
 // Dry reports that the input has run out of records. An error, here and below, ends the input.
 func (m *Machine) Dry(now time.Time) error {
-	m.finishFrame(now)
-	m.state, m.wait = Waiting, wait{began: now, lastEvent: now}
-	m.primary.ticks, m.primary.idle, m.primary.quiet = 0, 0, 0
+	m.beginWait(now)
 	if m.primary.node == nil {
 		return m.replacePrimary(now)
 	}
 	m.considerTrial(now)
 	return nil
+}
+
+func (m *Machine) beginWait(now time.Time) {
+	m.finishFrame(now)
+	m.state, m.wait = Waiting, wait{began: now, lastEvent: now}
+	m.primary.ticks, m.primary.idle, m.primary.quiet = 0, 0, 0
 }
 
 // Delivered reports a frame, or the end, from node. It had waited for its own inputs for blocked.
@@ -258,14 +266,14 @@ func (m *Machine) Tick(now time.Time, primary, spare Signs) (Action, error) {
 	}
 	m.reviewWait(mark{now, primary.LinkBytes})
 
-	if m.state != Waiting && m.spare.observe(spare) > 0 && m.hasNext(now) {
+	if m.state != Waiting && m.observe(&m.spare, spare) > 0 && m.hasNext(now) {
 		m.dismissSpare()
 	}
-	if m.state == Trying && m.spare.ticks >= headStartTicks {
+	if m.state == Trying && m.spare.ticks >= m.headStart() {
 		m.state = Racing
 	}
 	var action Action
-	silences := m.primary.observe(primary)
+	silences := m.observe(&m.primary, primary)
 	if m.primary.quiet > 1 && m.Route.Tier > 0 {
 		action = PingSpares
 	}

@@ -39,6 +39,7 @@ type pace struct {
 	// lag sums the latest periods in a row in which the input held up the merge. overdue is the period
 	// so far, if it does so even with a frame that came now.
 	lag, overdue measure
+	fall         fall
 	trial        *trial
 	wins         int // the trials in which the primary delivered first, despite the spare's head start
 	// revertTo is a node that was replaced in a trial, and was the faster one.
@@ -83,7 +84,7 @@ func (p *pace) restart(now mark, replaced *topology.Node) {
 	if replaced != nil {
 		p.trial = &trial{replaced: replaced, before: p.lag.plus(p.overdue)}
 	}
-	p.lag, p.delivered, p.wins = measure{}, now, 0
+	p.lag, p.fall.low, p.delivered, p.wins = measure{}, measure{}, now, 0
 	p.beginPeriod()
 }
 
@@ -127,6 +128,7 @@ func (m *Machine) finishFrame(now time.Time) {
 		return
 	}
 	p.beginPeriod()
+	p.fall.add(last)
 	switch {
 	case p.trial != nil:
 		m.judgeTrial(now, last)
@@ -173,6 +175,11 @@ func (m *Machine) judgeTrial(now time.Time, after measure) {
 	t, before := p.trial, p.trial.before
 	t.periods++
 	slower := after.rate() < before.rate()*0.9
+	if m.leavesSite(t.replaced, m.primary.node) {
+		if slower = after.rate() < farGain*before.rate(); slower && t.periods < lastingPeriods/2 {
+			return // its window takes some round trips to grow
+		}
+	}
 	muchSlower := t.isMuchSlower(after)
 	// The first period goes into filling windows, which only for a replica is quickly done.
 	// A new subtree then tries out its own children, and going back would start that anew.
@@ -181,6 +188,7 @@ func (m *Machine) judgeTrial(now time.Time, after measure) {
 	}
 	// Both nodes may be on one slow machine. So the best rate is only halved, and a few more trials follow.
 	p.trial, p.best, p.tolerated = nil, max(p.best/2, after.rate()), m.tolerate(max(before.rate(), after.rate()))
+	p.fall = fall{peak: max(p.fall.peak/2, after.rate())}
 	if slower {
 		p.revertTo = t.replaced
 	}
@@ -212,6 +220,11 @@ func (m *Machine) considerTrial(now time.Time) {
 	}
 	node, rank := m.next(now)
 	worthTrying := rank == healthy || rank <= slow && lag.length >= lastingPeriods*period
+	if node != nil && m.leavesSite(m.primary.node, node) {
+		if worthTrying = worthTrying && p.deservesFarTrial(); worthTrying && p.fall.low.length > 0 {
+			p.lag = p.fall.low // the rate to beat is the present one
+		}
+	}
 	if node != nil && worthTrying && m.Health.trialBudget.AllowN(now, 1) {
 		m.compete(Trying, node)
 		m.spare.onTrial = true

@@ -18,9 +18,10 @@ import (
 
 // TestScripts runs the files in testdata. Each file is one server. Each of its cases begins with
 //
-//	input [tier=1] [barred=b] [patience=15s] [times=20]
+//	input [tier=1] [barred=b] [patience=15s] [times=20] [far=(b,c)]
 //
 // which opens an input on the nodes a, b and c, or for a subtree on those and the parent itself.
+// The far nodes are in another site, 40 ms away.
 // With times, that many inputs go through the case at once, and their outcomes are counted. Events follow:
 //
 //	dry                      the input runs out of records
@@ -76,6 +77,12 @@ func (s *server) run(t *testing.T, d *datadriven.TestData) string {
 	d.MaybeScanArgs(t, "patience", &cfg.Patience)
 	d.MaybeScanArgs(t, "times", &times)
 	d.MaybeScanArgs(t, "barred", &barred)
+	var far []string
+	d.MaybeScanArgs(t, "far", &far)
+	for _, name := range far {
+		s.nodes[name].Rack, cfg.StaysNear = "far", true
+	}
+	s.health.SetSites(map[string]hedge.Site{"far": {RoundTrip: 40 * time.Millisecond}})
 	cfg.Route.Nodes = []*topology.Node{s.nodes["a"], s.nodes["b"], s.nodes["c"]}
 	if cfg.Route.Tier > 0 {
 		cfg.Route.Self = s.nodes["self"]
@@ -205,7 +212,9 @@ func (s *server) stream(length time.Duration, speeds []string, record stream.Rec
 		frameTime[s.nodes[name]] = must(time.ParseDuration(each))
 	}
 	for end := s.now.Add(length); s.now.Before(end); {
-		if err := m.Dry(s.now); err != nil {
+		if m.TryReturn(s.now) {
+			s.print("tries to return")
+		} else if err := m.Dry(s.now); err != nil {
 			return err
 		}
 		sender := m.Primary()

@@ -138,7 +138,7 @@ func (q *Reader) turnToThird(isNeeded bool) bool {
 	case isNeeded:
 		q.third.open(q, req, node, q.group.ShardWait)
 	case q.third.isOn(node):
-	case slices.ContainsFunc(q.group.Server.Health.SilentNodes(time.Now()), node.Is):
+	case q.group.Server.Health.IsSilent(time.Now(), node):
 		return false
 	default:
 		q.third.open(q, req, node, 0)

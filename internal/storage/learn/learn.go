@@ -86,10 +86,12 @@ func TellStorage(ctx context.Context, spreader heal.Spreader) {
 }
 
 // toldBy returns the replicas of a leaf's shards, and of those of the leaf halfway round its tier, which may be down.
+// With sites, the leaves of each site thus tell all replicas.
 func toldBy(t *topology.Topology, leaf *topology.Node) (nodes []*topology.Node) {
-	leaves := t.Tier(1)
+	tree := t.TreeOf(leaf)
+	leaves := tree.Tier(1)
 	for shard := range t.Shards {
-		if owner := t.Owner(1, shard); leaf.Is(leaves[owner]) || leaf.Is(leaves[(owner+len(leaves)/2)%len(leaves)]) {
+		if owner := tree.Owner(1, shard); leaf.Is(leaves[owner]) || leaf.Is(leaves[(owner+len(leaves)/2)%len(leaves)]) {
 			replicas := t.Replicas(shard)
 			nodes = append(nodes, replicas[:]...)
 		}
