@@ -147,7 +147,7 @@ func (r *runner) roofline() *cobra.Command {
 	cmd.Flags().StringSliceVar(&s.Machines, "machine", nil, "`URL` of a machine's watch; may repeat")
 	cmd.Flags().StringVar(&want, "totals", "", "the `line` that the command totals prints, which the export must match")
 	cmd.Flags().Float64Var(&megabytes, "links-mb", 0, "`megabytes` a second that links has sent, summed over the machines")
-	cmd.Flags().StringVar(&timeline, "timeline", "", "write each machine's link and cores, by the second, to this CSV `file`")
+	cmd.Flags().StringVar(&timeline, "timeline", "", "write each machine's link and cores, four times a second, to this CSV `file`")
 	cmd.MarkFlagsOneRequired("machine")
 	cmd.MarkFlagsOneRequired("totals")
 	return cmd

@@ -24,6 +24,9 @@ const (
 	linkFloorBytes          = 1.6
 )
 
+// readEvery is the time between two readings of a machine, and so the precision of the phases' ends.
+const readEvery = 250 * time.Millisecond
+
 // A Roofline times one export on machines that each run a Watch, and sets each stage beside its floor.
 type Roofline struct {
 	// Command is the `sluice export` to run.
@@ -34,7 +37,7 @@ type Roofline struct {
 	Machines []string
 	// LinkRate is the bytes a second that Links has moved between all machines together, or zero.
 	LinkRate float64
-	// Timeline, if set, gets a row of CSV for each machine and second.
+	// Timeline, if set, gets a row of CSV for each reading of each machine.
 	Timeline io.Writer
 }
 
@@ -48,7 +51,7 @@ func (r Roofline) Run(ctx context.Context) (Figures, error) {
 	var watchers sync.WaitGroup
 	for i := range r.Machines {
 		watchers.Go(func() {
-			for timing.Sleep(watching, time.Until(time.Now().Add(time.Second).Round(time.Second))) {
+			for timing.Sleep(watching, time.Until(time.Now().Add(readEvery).Round(readEvery))) {
 				_ = r.read(watching, readings, i) // a machine may be lost on purpose
 			}
 		})
@@ -135,21 +138,20 @@ func (r Roofline) figures(export exportRun, readings [][]Reading) (f Figures) {
 		run.used, received = run.used.plus(used, 1), append(received, used.Received)
 	}
 	all, samples := run.used, float64(run.trailer.Samples)
-	rest := all.Busy
-	for _, seconds := range all.Stages {
-		rest -= seconds
-	}
 
 	f.add("began_unix_seconds", float64(run.began.UnixMilli())/1e3)
 	f.add("disk_reads", all.DiskReads)
 	f.add("sink_ns_per_sample", run.perSample(all.Stages[sinkStage]))
-	f.add("outside_sluice_ns_per_sample", run.perSample(rest))
+	f.add("outside_sluice_ns_per_sample", run.perSample(all.Busy-all.inSluice()))
 	f.add("links_gb", all.Received/1e9)
 	f.add("links_to_floor_ratio", all.Received/samples/linkFloorBytes)
 	f.add("busiest_link_gb", slices.Max(received)/1e9)
 	f.add("first_series_seconds", run.Stats.FirstSeriesSeconds)
 	f.add("cores_floor_seconds", run.wall.Seconds()*all.Busy/(all.Idle+all.Busy))
 	f.add("links_floor_seconds", samples*linkFloorBytes/r.LinkRate)
+	for _, p := range phases {
+		f.addAll(p.name+"_", p.figures(readings))
+	}
 	return append(f, run.figures()...)
 }
 
@@ -161,7 +163,7 @@ func (r Roofline) writeTimeline(readings [][]Reading) error {
 		for n := 1; n < len(machine); n++ {
 			seconds := machine[n].At.Sub(machine[n-1].At).Seconds()
 			rate := Reading{}.plus(machine[n].since(machine[n-1]), 1/seconds)
-			fmt.Fprintf(out, "%s,%.1f,%.0f,%.0f,%.0f,%.2f,%.2f,%.2f,%.2f\n",
+			fmt.Fprintf(out, "%s,%.2f,%.0f,%.0f,%.0f,%.2f,%.2f,%.2f,%.2f\n",
 				r.Machines[i], machine[n].At.Sub(machine[0].At).Seconds(), rate.Received/1e6, rate.Sent/1e6,
 				rate.DiskRead/1e6, rate.Stages[storageStage], rate.Stages[workerStage]+rate.Stages[rootStage], rate.Busy, rate.Idle)
 		}

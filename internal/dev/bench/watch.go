@@ -31,7 +31,11 @@ type Reading struct {
 	Busy   float64            `json:"busy"`
 	Idle   float64            `json:"idle"`
 	Stages map[string]float64 `json:"stages"`
-	// These are bytes.
+	// Stolen is the part of Busy that a virtual machine's host has kept, and DiskWait the part of Idle with a read or write pending.
+	Stolen   float64 `json:"stolen"`
+	DiskWait float64 `json:"disk_wait"`
+	// These are bytes. Uploaded is what a sink on this machine has read.
+	Uploaded float64 `json:"uploaded"`
 	Received float64 `json:"received"`
 	Sent     float64 `json:"sent"`
 	DiskRead float64 `json:"disk_read"`
@@ -51,6 +55,7 @@ func (r Reading) plus(o Reading, times float64) Reading {
 	}
 	return Reading{
 		At: r.At, Busy: r.Busy + times*o.Busy, Idle: r.Idle + times*o.Idle, Stages: stages,
+		Stolen: r.Stolen + times*o.Stolen, DiskWait: r.DiskWait + times*o.DiskWait, Uploaded: r.Uploaded + times*o.Uploaded,
 		Received: r.Received + times*o.Received, Sent: r.Sent + times*o.Sent, DiskRead: r.DiskRead + times*o.DiskRead,
 		StorageSent: r.StorageSent + times*o.StorageSent, DiskReads: r.DiskReads + times*o.DiskReads,
 	}
@@ -75,8 +80,8 @@ type process struct {
 
 // A watched is kept after its process has ended, so that no total falls.
 type watched struct {
-	stage               string
-	cpu, diskRead, sent float64
+	stage                     string
+	cpu, diskRead, sent, read float64
 }
 
 func (w *Watch) ServeHTTP(out http.ResponseWriter, _ *http.Request) {
@@ -97,8 +102,8 @@ func (w *Watch) read() (Reading, error) {
 	if err != nil {
 		return Reading{}, err
 	}
-	r := Reading{At: time.Now(), Stages: make(map[string]float64)}
-	r.Busy, r.Idle = machineSeconds()
+	r := machineSeconds()
+	r.At, r.Stages = time.Now(), make(map[string]float64)
 	r.Received, r.Sent = float64(devices[w.Interface].RxBytes), float64(devices[w.Interface].TxBytes)
 
 	r.DiskReads = diskReads()
@@ -112,8 +117,11 @@ func (w *Watch) read() (Reading, error) {
 	}
 	for _, p := range w.processes {
 		r.Stages[p.stage] += p.cpu
-		if p.stage == storageStage {
+		switch p.stage {
+		case storageStage:
 			r.DiskRead, r.StorageSent = r.DiskRead+p.diskRead, r.StorageSent+p.sent
+		case sinkStage:
+			r.Uploaded += p.read
 		}
 	}
 	return r, err
@@ -172,22 +180,27 @@ func (w *Watch) update(proc procfs.Proc, own map[int]bool) {
 	p := w.processes[id]
 	p.cpu = stat.CPUTime()
 	if io, err := proc.IO(); err == nil {
-		p.diskRead, p.sent = float64(io.ReadBytes), float64(io.WChar)
+		p.diskRead, p.sent, p.read = float64(io.ReadBytes), float64(io.WChar), float64(io.RChar)
 	}
 }
 
 // machineSeconds returns the time of all cores since the machine's start, or zeros where there is no /proc.
-func machineSeconds() (busy, idle float64) {
+func machineSeconds() Reading {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, 0
+		return Reading{}
 	}
 	stat, _ := fs.Stat()
 	c := stat.CPUTotal
-	return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal, c.Idle + c.Iowait
+	return Reading{Busy: c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal, Idle: c.Idle + c.Iowait, Stolen: c.Steal, DiskWait: c.Iowait}
 }
 
-func busySeconds() float64 {
-	busy, _ := machineSeconds()
-	return busy
+func busySeconds() float64 { return machineSeconds().Busy }
+
+// inSluice returns the core-seconds of all stages.
+func (r Reading) inSluice() (seconds float64) {
+	for _, stage := range r.Stages {
+		seconds += stage
+	}
+	return seconds
 }
