@@ -21,6 +21,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/stub"
 )
 
 // reviewEvery is how often a node goes through its days although neither the latest backup nor the date has changed.
@@ -41,7 +42,7 @@ type Replica interface {
 	AskParents(ctx context.Context, method string, request []byte) iter.Seq[[]byte]
 	// Leads reports whether the replica leads a shard, and returns the last edit that it knows of.
 	Leads(shard int) (wire.Edit, bool)
-	Attach(context.Context, *wire.WriteRequest, store.ArchivedDay, []*piece.RemoteSeries) (catalog.Attached, wire.Receipt, error)
+	Attach(context.Context, *wire.WriteRequest, stub.ArchivedDay, []*piece.RemoteSeries) (catalog.Attached, wire.Receipt, error)
 }
 
 // Config is what an Archiver and an Auditor need.
@@ -190,8 +191,8 @@ func (a *Archiver) findDue(ctx context.Context, s *store.Store, now occasion) (_
 	return slices.DeleteFunc(days, func(d catalog.Day) bool { return !s.NeedsArchiving(inStore(d)) }), nil
 }
 
-func inStore(d catalog.Day) store.ArchivedDay {
-	return store.ArchivedDay{Start: d.Start, Source: d.List}
+func inStore(d catalog.Day) stub.ArchivedDay {
+	return stub.ArchivedDay{Start: d.Start, Source: d.List}
 }
 
 func (a *Archiver) move(ctx context.Context, s *store.Store, day catalog.Day) error {

@@ -19,6 +19,8 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
+	"kestrelgrid.example/sluice/internal/storage/store/stub"
 )
 
 const (
@@ -84,7 +86,7 @@ func (a *Auditor) audit(ctx context.Context) error {
 			dangling = append(dangling, source)
 		}
 	}
-	switch err := a.store.SetDangling(ctx, store.Dangling{Sources: dangling, OpenLatest: a.openLatest(a.store)}); {
+	switch err := a.store.Repair.SetDangling(ctx, repair.Dangling{Sources: dangling, OpenLatest: a.openLatest(a.store)}); {
 	case len(dangling) > 0:
 		return errors.Join(fmt.Errorf("cannot read %s, since the archive does not have its files", catalog.Date(sources[dangling[0]])), err)
 	case errors.Is(a.silence, ErrNoArchive) && len(sources) > 0:
@@ -238,19 +240,19 @@ func latestBackup(ctx context.Context, backups catalog.Reader) (catalog.Backup, 
 	return latest, err
 }
 
-// openLatest returns the OpenLatest of a store.Dangling. The files need not be held, since the mend copies what it takes.
-func (cfg Config) openLatest(s *store.Store) func(context.Context, int64) (store.DayFiles, func(), error) {
-	return func(ctx context.Context, start int64) (store.DayFiles, func(), error) {
+// openLatest returns the OpenLatest of a repair.Dangling. The files need not be held, since the mend copies what it takes.
+func (cfg Config) openLatest(s *store.Store) func(context.Context, int64) (stub.DayFiles, func(), error) {
+	return func(ctx context.Context, start int64) (stub.DayFiles, func(), error) {
 		if !cfg.Topology.Archive.IsOn() {
-			return store.DayFiles{}, nil, errors.New("the cluster has no archive")
+			return stub.DayFiles{}, nil, errors.New("the cluster has no archive")
 		}
 		latest, err := latestBackup(ctx, cfg.Catalog)
 		if err != nil {
-			return store.DayFiles{}, nil, err
+			return stub.DayFiles{}, nil, err
 		}
 		manifest, err := cfg.Catalog.Manifest(ctx, latest.Manifest)
 		if err != nil {
-			return store.DayFiles{}, nil, err
+			return stub.DayFiles{}, nil, err
 		}
 		// The mend holds memory of the same pool, and so must not wait for more.
 		return cfg.openDay(ctx, s, manifest.Day(start), func(bytes int64) (*flow.Reservation, error) { return cfg.Ledger.Reserve(flow.Background, bytes) })

@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/stub"
 )
 
 const (
@@ -22,11 +23,11 @@ func (cfg Config) shareOf(s *store.Store) share { return share{s.Residue(), cfg.
 // openDay opens a store's part of a day, with memory from reserve. A day without a list has no series.
 func (cfg Config) openDay(
 	ctx context.Context, s *store.Store, day catalog.Day, reserve func(bytes int64) (*flow.Reservation, error),
-) (_ store.DayFiles, release func(), err error) {
+) (_ stub.DayFiles, release func(), err error) {
 	var list catalog.List
 	if day.List != "" {
 		if list, err = cfg.Catalog.List(ctx, day); err != nil {
-			return store.DayFiles{}, nil, err
+			return stub.DayFiles{}, nil, err
 		}
 	}
 	own := cfg.shareOf(s)
@@ -34,9 +35,9 @@ func (cfg Config) openDay(
 	chunks := &chunkReader{ctx: ctx, client: cfg.Checks, aheadBytes: min(cfg.Ledger.Limit(flow.Background)/aheadShare/filesAtOnce, maxAheadBytes)}
 	memory, err := reserve(indexBytes(list.Parts) + int64(min(len(list.Files()), filesAtOnce))*chunks.aheadBytes)
 	if err != nil {
-		return store.DayFiles{}, nil, err
+		return stub.DayFiles{}, nil, err
 	}
-	return store.DayFiles{Index: cfg.openIndex(ctx, list, list.Parts, own).next, Chunks: chunks}, memory.Release, nil
+	return stub.DayFiles{Index: cfg.openIndex(ctx, list, list.Parts, own).next, Chunks: chunks}, memory.Release, nil
 }
 
 // A chunkReader is a remote.Reader that reads ahead in several files.

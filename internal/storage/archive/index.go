@@ -50,7 +50,7 @@ func (b Bucket) openIndex(ctx context.Context, list catalog.List, parts []catalo
 	return &index{files: files, rows: dayfile.NewIndex(list.Start, files, own.holds)}
 }
 
-// next is a store.DayIndex.
+// next is a stub.DayIndex.
 func (x *index) next() (*piece.RemoteSeries, error) {
 	for {
 		one, samples, err := x.read()

@@ -138,7 +138,7 @@ func (m *Migration) offer(ctx context.Context, record *staged) error {
 func verify(ctx context.Context, s *store.Store) error {
 	for finished := false; !finished; {
 		var err error
-		if finished, err = s.Scrub(ctx, 64<<20); err != nil || ctx.Err() != nil {
+		if finished, err = s.Repair.Scrub(ctx, 64<<20); err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}
 	}

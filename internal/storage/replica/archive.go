@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/stub"
 )
 
 // archiveWait is how long a write waits for the chunks that it is compared with.
@@ -115,7 +116,7 @@ func (r *Replica) Leads(shard int) (wire.Edit, bool) {
 
 // Attach implements archive.Replica. It takes some series of an archived day through the log, on a write's conditions.
 func (r *Replica) Attach(
-	ctx context.Context, gate *wire.WriteRequest, day store.ArchivedDay, offered []*piece.RemoteSeries,
+	ctx context.Context, gate *wire.WriteRequest, day stub.ArchivedDay, offered []*piece.RemoteSeries,
 ) (catalog.Attached, wire.Receipt, error) {
 	for s := r.session.Load(); ; {
 		v, counts, err := s.store.Load().JudgeAttachment(&s.queue.pending, day, offered)

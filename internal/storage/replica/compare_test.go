@@ -10,7 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
-	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
 
 func TestAComparisonLeavesNoKeyOnTheDisk(t *testing.T) {
@@ -25,7 +25,7 @@ func TestAComparisonLeavesNoKeyOnTheDisk(t *testing.T) {
 		saves := 0
 		for range 5 * scrub.MinRest / scrub.Step {
 			time.Sleep(scrub.Step)
-			if slice := datadir.ReadNote[struct{ Slice *store.Slice }](s.live(A).dir, "compare").Slice; slice != nil {
+			if slice := datadir.ReadNote[struct{ Slice *repair.Slice }](s.live(A).dir, "compare").Slice; slice != nil {
 				if saves++; len(slice.After)+len(slice.Through) > 0 {
 					s.t.Fatalf("the file names %v", slice)
 				}

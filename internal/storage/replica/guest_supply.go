@@ -10,7 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/mend"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
-	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
 
 // Spares may have copied a damaged file, so that a retired disk has the last sound copy of it.
@@ -36,9 +36,9 @@ func maySupply(guest, own *raft.Status) bool {
 }
 
 // mendSources returns the stores of the guests that maySupply. It is for other goroutines than the loop.
-func (g *guestList) mendSources(ctx context.Context, peers *peerSet, losses uint64) []store.Peer {
+func (g *guestList) mendSources(ctx context.Context, peers *peerSet, losses uint64) []repair.Peer {
 	unknownCommit := func(context.Context, int) (uint64, error) { return 0, errors.ErrUnsupported }
-	list := func() (sources []store.Peer) {
+	list := func() (sources []repair.Peer) {
 		own := g.node.Status()
 		for _, v := range g.visits {
 			if !g.hasLeft(&v) && maySupply(&v.Status, &own) {
@@ -49,6 +49,6 @@ func (g *guestList) mendSources(ctx context.Context, peers *peerSet, losses uint
 		}
 		return sources
 	}
-	sources, _ := eventloop.Ask(ctx, g.loop, func() func() []store.Peer { return list }) // it fails only if the mend has ended
+	sources, _ := eventloop.Ask(ctx, g.loop, func() func() []repair.Peer { return list }) // it fails only if the mend has ended
 	return sources
 }

@@ -9,7 +9,7 @@ func TestMovesCatchMutants(t *testing.T) {
 		"any answer shows health":     {hung, "../heal/scheduler.go", " && !answer.DiskFails", ""},
 		"only the probe counts":       {hung, "../heal/disk.go", "return r.DiskFailure()", "return nil"},
 		"a full disk is replaced":     {"TestAFullOrSlowDiskKeepsItsSeat", "datadir/probe.go", "disk.WriteError(err)", "nil"},
-		"the scrub only rests":        {"TestAnIdleLeaderNoticesItsHungStoreWhileTheScrubRests", "scrub/scrub.go", "f.store.Load().Peek()", ""},
+		"the scrub only rests":        {"TestAnIdleLeaderNoticesItsHungStoreWhileTheScrubRests", "scrub/scrub.go", "f.store.Load().Repair.Peek()", ""},
 		"a dead spare holds files":    {"../archive/TestOnlyASpareWhoseWholeDiskFailsIsPassedOver", "../archive/overridden.go", "probeDisk() != nil", "false"},
 		"a cut-off leader stays":      {"TestALeaderThatIsCutOffFromAnHeirStopsNoGrowth", "lead.go", " || r.links.isCutOff.Load()", ""},
 		"a cut-off learner is seated": {"TestNoVoterMakesWayForALearnerThatIsCutOff", "guests.go", "e.Refills || isCutOff", "e.Refills"},

@@ -13,7 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
-	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -96,7 +96,7 @@ func TestAnOverrideOfDamageKeepsWhatAnyReplicaCanRead(t *testing.T) {
 func TestAReplicaSuppliesTheSoundChunkBeforeADamagedOne(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		s.damageUnequalChunks([...]int64{10, 20, 30}, [3]bool{})
-		want := store.Want{Start: daysAgo(0), End: daysAgo(-1) - 1, AnyEdit: true}
+		want := repair.Want{Start: daysAgo(0), End: daysAgo(-1) - 1, AnyEdit: true}
 		page, err := s.live(A).session.Load().store.Load().Supply(s.t.Context(), want, 1<<20)
 		s.must(err)
 		if record, _, err := stream.Cut(page.Records); err != nil || record.Summary().Count != 10 {

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/refill"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
 
 // stepTimeout is how long a replica waits to apply an entry that its peer has, before it says that it is behind.
@@ -92,13 +93,13 @@ func newMending(s *session, held *datadir.Store) (*mend.Mender, *mend.Supplier) 
 			}
 			s.Wake()
 		},
-		Sources: func() (sources []store.Peer) {
+		Sources: func() (sources []repair.Peer) {
 			for _, slot := range raft.Peers(s.self) {
 				sources = append(sources, s.mendSource(slot))
 			}
 			return sources
 		},
-		Guests: func(ctx context.Context) []store.Peer { return s.guests.mendSources(ctx, s.peers, s.countLosses()) },
+		Guests: func(ctx context.Context) []repair.Peer { return s.guests.mendSources(ctx, s.peers, s.countLosses()) },
 	})
 	return mender, &mend.Supplier{
 		Ledger: s.cfg.Ledger, PageBytes: s.cfg.limits.batchBytes, StoreAt: s.storeAt,

@@ -69,7 +69,7 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		"any later record is damage":  {torn, "wal/torn.go", " && h.mark != unmarked", ""},
 		"a crash may flip a bit":      {torn, "wal/torn.go", "slices.Max(sector) == 0", "slices.Max(sector) >= 0"},
 
-		"the scrub reads only open files": {removed, "../store/scrub.go", "s.checkName(f), ", ""},
+		"the scrub reads only open files": {removed, "../store/repair/scrub.go", "s.checkName(f), ", ""},
 		"a removed log takes writes":      {removed, "disk.go", "s.log.CheckNames()", "error(nil)"},
 		"the map is not scrubbed":         {removed, "../placer/placer.go", "p.workers.Go(p.scrubFiles)", ""},
 		"a disowned map is erased":        {"../placer/TestAMapThatALayoutDisownsIsSetAside", "../placer/fork.go", "p.keepCopy(m.Origin, v)", "error(nil)"},

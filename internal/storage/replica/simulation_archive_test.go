@@ -14,9 +14,9 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
-	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/stub"
 )
 
 // TestArchiveSimulation is TestSimulation with stubs: each replica's archiver follows backups that lag, and leaders attach days.
@@ -116,7 +116,7 @@ func (s *schedule) attach() {
 			ctx, cancel := context.WithTimeout(s.t.Context(), 10*time.Second)
 			defer cancel()
 			gate := &wire.WriteRequest{Kind: wire.Samples, LastEdit: lastEdit, NamesAttempts: true}
-			counts, _, err := r.Attach(ctx, gate, store.ArchivedDay{Start: p.time, Source: list}, []*piece.RemoteSeries{offered})
+			counts, _, err := r.Attach(ctx, gate, stub.ArchivedDay{Start: p.time, Source: list}, []*piece.RemoteSeries{offered})
 			if err != nil || counts.Added == 0 || s.live(i) != r {
 				s.history.end(o, unknown)
 				return

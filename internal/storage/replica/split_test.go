@@ -435,8 +435,8 @@ func TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt(t *testing.T) {
 			for _, name := range names {
 				aside, err := store.Open("/data/"+datadir.OverriddenDir+"/"+name, identity(f.topology, m.node), store.Options{FS: survivors(m.disk, 0, 0)})
 				f.must(err)
-				slice := aside.FirstSlice()
-				tally, err := aside.Tally(f.t.Context(), &slice, 0)
+				slice := aside.Repair.FirstSlice()
+				tally, err := aside.Repair.Tally(f.t.Context(), &slice, 0)
 				f.must(errors.Join(err, aside.Close()))
 				kept = tally.Samples
 			}

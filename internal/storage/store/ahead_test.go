@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
@@ -34,15 +35,15 @@ func mergeByLength(t *testing.T, s *Store, manyDays bool) {
 	v := must(s.versions.Acquire())
 	defer v.Release()
 	inputs := version.Where(v.Segments, func(f *version.SegmentFile) bool { return version.PeriodOf(f.Times).Level > 0 == manyDays })
-	l := newLayout(&v.Contents, conditions{removals: v.Removals(false)})
-	check(t, s.run(l, fileJob{kind: merge, segments: inputs}))
+	l := compact.NewLayout(&v.Contents, compact.Conditions{Removals: v.Removals(false)})
+	check(t, s.jobs.Run(l, compact.Job{Kind: compact.Merge, Segments: inputs}))
 }
 
 // mendBesideALostReplacement has the peer replace a sample that s holds elsewhere than in its damaged late readings.
 func mendBesideALostReplacement(t *testing.T, sealed, lateFirst bool, giveUp func(*Store, model)) {
 	const at = epoch + day + 2*minute
 	s, peer, m := newStore(t, Options{}), newStore(t, Options{}), model{}
-	holdJobs(s, true)
+	s.jobs.Hold(true)
 	var late *version.SegmentFile
 	if lateFirst {
 		late = lateReadings(t, m, minute, false, s, peer)
@@ -84,7 +85,7 @@ func TestNoMergeChangesASealedValueWhoseReplacementWasGivenUp(t *testing.T) {
 func damagedReplacements(t *testing.T) (s, peer *Store, d *sizedDisk, m model) {
 	d = newSizedDisk()
 	s, peer = newStore(t, Options{FS: d}), newStore(t, Options{})
-	holdJobs(s, true)
+	s.jobs.Hold(true)
 	m = daysInOrder(t, 1, s, peer)
 	saveOne(m, epoch, 7, true, s, peer)
 	saveOne(m, epoch+10*minute, 8, true, s, peer)

@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
@@ -35,7 +36,7 @@ func (s *Store) ApplyPastDamage(ctx context.Context, index uint64, cmd []byte, h
 	err := s.applyAlone(ctx, index, cmd, h, &dropped)
 	if err == nil && dropped.samples > 0 {
 		s.versions.Log.Warn("samples of a write are given up for good, since those that they may repeat cannot be read",
-			"index", index, "samples", dropped.samples, "from", formatTime(dropped.times.Start), "to", formatTime(dropped.times.End))
+			"index", index, "samples", dropped.samples, "from", repair.FormatTime(dropped.times.Start), "to", repair.FormatTime(dropped.times.End))
 	}
 	return err
 }

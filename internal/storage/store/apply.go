@@ -94,7 +94,7 @@ func (s *Store) advance(index uint64) {
 func (s *Store) touch() {
 	if m := s.versions.Current().Active; m.Changed.IsZero() {
 		m.Changed = time.Now()
-		s.jobs.armTimer()
+		s.jobs.ArmTimer()
 	}
 }
 
@@ -225,15 +225,15 @@ func (s *Store) makeRoom(ctx context.Context) error {
 	full := m.Bytes.Load() > limit || m.ReplayCost+m.Samples.Moved()/samplesPerCost > maxReplayCost ||
 		m.Series.Len() >= table.MaxFresh || m.Samples.Crowded() || m.Stubs >= maxAttached
 	if full {
-		if err := s.jobs.awaitSeals(ctx, (*version.View).MaySealMore); err != nil {
+		if err := s.jobs.AwaitSeals(ctx, (*version.View).MaySealMore); err != nil {
 			return err
 		}
 		if m.Days.Scattered() {
-			s.jobs.update(func() { s.jobs.calendar.scattered = true }) // without waiting for a tick
+			s.jobs.NoteScattered()
 		}
 		s.freeze(version.Frozen{})
 	}
-	return s.jobs.awaitSeals(ctx, func(v *version.View) bool {
+	return s.jobs.AwaitSeals(ctx, func(v *version.View) bool {
 		_, count := v.CountFrozen()
 		return count == 0 || count < version.MaxFrozen && v.MemtableBytes() <= total
 	})
@@ -249,7 +249,7 @@ func (s *Store) freeze(f version.Frozen) {
 	})
 	s.lastEdit.Store(state.LastEdit)
 	s.applied.Store(state.Index)
-	s.jobs.update(nil)
+	s.jobs.Review()
 }
 
 // Flush makes Durable reach what Applied was at the call.
@@ -259,7 +259,7 @@ func (s *Store) Flush(ctx context.Context) error {
 	}
 	var err error
 	if !s.versions.Current().Active.Changed.IsZero() {
-		err = s.jobs.awaitSeals(ctx, (*version.View).MaySealMore)
+		err = s.jobs.AwaitSeals(ctx, (*version.View).MaySealMore)
 		if err == nil {
 			s.freeze(version.Frozen{})
 		}
@@ -270,5 +270,5 @@ func (s *Store) Flush(ctx context.Context) error {
 		return err
 	}
 	last := waiting[len(waiting)-1]
-	return s.jobs.awaitSeals(ctx, func(v *version.View) bool { return !slices.Contains(v.Frozen, last) })
+	return s.jobs.AwaitSeals(ctx, func(v *version.View) bool { return !slices.Contains(v.Frozen, last) })
 }

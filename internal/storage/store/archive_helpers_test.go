@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/stub"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
@@ -58,7 +59,7 @@ func (a *testArchive) read(ctx context.Context, name string, p []byte, offset in
 
 // A publishedDay is a version of a day in a testArchive.
 type publishedDay struct {
-	ArchivedDay
+	stub.ArchivedDay
 	series []*piece.RemoteSeries
 	in     *testArchive
 }
@@ -66,7 +67,7 @@ type publishedDay struct {
 // backUp publishes a day of m, and deals its series to so many objects.
 func (a *testArchive) backUp(m model, start int64, objects int) publishedDay {
 	a.published++
-	published := publishedDay{ArchivedDay: ArchivedDay{start, fmt.Sprint("version-", a.published)}, in: a}
+	published := publishedDay{ArchivedDay: stub.ArchivedDay{Start: start, Source: fmt.Sprint("version-", a.published)}, in: a}
 	contents := make(map[string][]byte)
 	var encoder chunk.Encoder
 	for i, key := range slices.Sorted(maps.Keys(m)) {
@@ -94,7 +95,7 @@ func (a *testArchive) backUp(m model, start int64, objects int) publishedDay {
 	return published
 }
 
-func (d publishedDay) index() DayIndex {
+func (d publishedDay) index() stub.DayIndex {
 	return func() (next *piece.RemoteSeries, _ error) {
 		if len(d.series) > 0 {
 			next, d.series = d.series[0], d.series[1:]
@@ -104,11 +105,11 @@ func (d publishedDay) index() DayIndex {
 }
 
 // files reads the chunks by a client of its own, as an archiver does. So they count as checkedBytes, and not as Requests.
-func (d publishedDay) files() DayFiles {
+func (d publishedDay) files() stub.DayFiles {
 	if d.in == nil {
-		return DayFiles{}
+		return stub.DayFiles{}
 	}
-	return DayFiles{d.index(), countedChunks{d.in.checks.Sequence(context.Background(), version.ReadAheadBytes), &d.in.checkedBytes}}
+	return stub.DayFiles{Index: d.index(), Chunks: countedChunks{d.in.checks.Sequence(context.Background(), version.ReadAheadBytes), &d.in.checkedBytes}}
 }
 
 type countedChunks struct {

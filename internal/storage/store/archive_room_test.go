@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"kestrelgrid.example/sluice/internal/storage/store/stub"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
@@ -71,7 +72,7 @@ func TestNoDayComesBackToAFullDisk(t *testing.T) {
 			small := a.backUp(a.model, epoch+day, 1)
 			check(t, a.Archive(t.Context(), small.ArchivedDay, small.files()))
 		})
-		if err := a.Archive(t.Context(), ArchivedDay{Start: epoch + day}, DayFiles{}); !errors.Is(err, ErrFull) {
+		if err := a.Archive(t.Context(), stub.ArchivedDay{Start: epoch + day}, stub.DayFiles{}); !errors.Is(err, ErrFull) {
 			t.Errorf("fetching a day back gives %v", err)
 		}
 	})

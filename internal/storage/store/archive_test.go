@@ -18,6 +18,9 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
+	"kestrelgrid.example/sluice/internal/storage/store/stub"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
@@ -135,7 +138,7 @@ func TestADeadArchiveFailsOnlyWhatNeedsAChunk(t *testing.T) {
 	flush(t, a.Store)
 	check(t, sweep(a.Store))
 	scrubAll(t, a.Store)
-	must(a.Tally(t.Context(), &Slice{End: series.MaxTime}, 0))
+	must(a.Repair.Tally(t.Context(), &repair.Slice{End: series.MaxTime}, 0))
 	for _, content := range []stream.Content{stream.Digests, stream.Keys, stream.LabelValues} {
 		a.read(stream.Request{Content: content, Label: "zone", Start: epoch, End: epoch + 4*day}, "*")
 	}
@@ -301,21 +304,21 @@ func TestAWriteToArchivedDaysWaitsOnce(t *testing.T) {
 func TestAMendKeepsTheSoundRowsOfAStub(t *testing.T) {
 	a := newArchivedStore(t, 600, 1, 1<<30)
 	peer := newArchivedStore(t, 600, 1, 1<<30)
-	stub := a.versions.Current().Segments[0]
-	flipBit(t, a.versions.FS, stub.Disk.Path, 0.3)
+	day := a.versions.Current().Segments[0]
+	flipBit(t, a.versions.FS, day.Disk.Path, 0.3)
 	scrubAll(t, a.Store)
 	check(t, mend(a.Store, peer.Store))
-	if left := a.Archived().Bytes; a.Requests.Load() > 0 || left < stub.RemoteBytes/2 || left == stub.RemoteBytes {
-		t.Errorf("after %d requests, %d of %d bytes are left to the archive", a.Requests.Load(), left, stub.RemoteBytes)
+	if left := a.Archived().Bytes; a.Requests.Load() > 0 || left < day.RemoteBytes/2 || left == day.RemoteBytes {
+		t.Errorf("after %d requests, %d of %d bytes are left to the archive", a.Requests.Load(), left, day.RemoteBytes)
 	}
-	if holds(t, a.Store, a.model); !a.NeedsArchiving(ArchivedDay{epoch, stub.Stub.Source}) {
+	if holds(t, a.Store, a.model); !a.NeedsArchiving(stub.ArchivedDay{Start: epoch, Source: day.Stub.Source}) {
 		t.Error("the chunks that the peer has supplied stay local")
 	}
 }
 
 func TestADayIsFetchedBack(t *testing.T) {
 	a := newArchivedStore(t, 300, 1, 1<<30)
-	check(t, a.Archive(t.Context(), ArchivedDay{Start: epoch}, DayFiles{}))
+	check(t, a.Archive(t.Context(), stub.ArchivedDay{Start: epoch}, stub.DayFiles{}))
 	a.objects.Clear()
 	if holds(t, a.Store, a.model); len(a.Archived().Sources) > 0 || a.Requests.Load() > 10 {
 		t.Errorf("after %d requests, the store reads %v", a.Requests.Load(), a.Archived().Sources)
@@ -325,10 +328,10 @@ func TestADayIsFetchedBack(t *testing.T) {
 func TestADayThatIsAttachedInPartsBecomesOneStub(t *testing.T) {
 	for name, change := range archivedChanges {
 		synctest.Test(t, func(t *testing.T) {
-			a := newArchivedStore(t, 10*stubFanIn, 1, 1<<30)
+			a := newArchivedStore(t, 10*compact.StubFanIn, 1, 1<<30)
 			published := a.backUp(a.model, epoch, 1)
 			a.Store = newStore(t, Options{Archive: a.Client})
-			a.jobs.update(func() { a.jobs.draining++ }) // so that the merge meets the change
+			a.jobs.Hold(true) // so that the merge meets the change
 			for i, some := range slices.Collect(slices.Chunk(published.series, 10)) {
 				must(apply(a.Store, command.Attachment{Day: epoch, Source: published.Source, Series: some}.Encode()))
 				if i == 0 {
@@ -336,7 +339,8 @@ func TestADayThatIsAttachedInPartsBecomesOneStub(t *testing.T) {
 				}
 				flush(t, a.Store)
 			}
-			a.jobs.update(func() { a.jobs.draining, a.jobs.turns = 0, []queue{rearrangements, segmentPurges} })
+			a.jobs.Restrict(compact.Rearrangements, compact.SegmentPurges)
+			a.jobs.Hold(false)
 			flush(t, a.Store)
 			if holds(t, a.Store, a.model); len(version.Where(a.versions.Current().Segments, (*version.SegmentFile).IsStub)) != 1 {
 				t.Errorf("after %s, the store has %d segments", name, len(a.versions.Current().Segments))
@@ -347,13 +351,13 @@ func TestADayThatIsAttachedInPartsBecomesOneStub(t *testing.T) {
 
 func TestStubsAreNeverPacked(t *testing.T) {
 	var c version.Contents
-	for d := range int64(3 * maxSegments) {
+	for d := range int64(3 * compact.MaxSegments) {
 		f := &version.SegmentFile{Record: version.Record{Number: d + 1, Handle: new(version.Handle)}, Stub: version.Stub{Source: fmt.Sprint(d)}}
 		f.Times.Start, f.Times.End, f.Size, f.Samples = epoch+d*day, epoch+d*day, 1000, 1000
 		c.Segments = append(c.Segments, f)
 	}
-	l := newLayout(&c, conditions{room: 1 << 40, mayDivide: true})
-	if jobs := slices.Collect(l.rewrites(rearrangements)); len(jobs) > 0 {
+	l := compact.NewLayout(&c, compact.Conditions{Room: 1 << 40, MayDivide: true})
+	if jobs := slices.Collect(l.Rewrites(compact.Rearrangements)); len(jobs) > 0 {
 		t.Errorf("the layout wants %v", jobs)
 	}
 }

@@ -12,10 +12,10 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
-	"kestrelgrid.example/sluice/internal/storage/store/output"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
+	"kestrelgrid.example/sluice/internal/storage/store/stub"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
@@ -26,7 +26,7 @@ import (
 
 // JudgeAttachment is Judge for some series of a day, in the order of their keys. It holds as much as a scan.
 func (s *Store) JudgeAttachment(
-	pending *verdict.Pending, day ArchivedDay, offered []*piece.RemoteSeries,
+	pending *verdict.Pending, day stub.ArchivedDay, offered []*piece.RemoteSeries,
 ) (_ *verdict.Verdict, counts catalog.Attached, _ error) {
 	judged := pending.Open(s.Applied) // before the view, which then has all of that
 	v, err := s.versions.Acquire()
@@ -41,7 +41,7 @@ func (s *Store) JudgeAttachment(
 	return judged, counts, nil
 }
 
-func (s *Store) judgeAttachment(v *version.View, judged *verdict.Verdict, day ArchivedDay, offered []*piece.RemoteSeries) (counts catalog.Attached, err error) {
+func (s *Store) judgeAttachment(v *version.View, judged *verdict.Verdict, day stub.ArchivedDay, offered []*piece.RemoteSeries) (counts catalog.Attached, err error) {
 	if day.Start < v.Latest.Cutoff {
 		return counts, fault.Expired(v.Latest.Cutoff)
 	}
@@ -55,17 +55,17 @@ func (s *Store) judgeAttachment(v *version.View, judged *verdict.Verdict, day Ar
 	if err := s.findNumbers(v, ids, numbers); err != nil {
 		return counts, err
 	}
-	r, cmd := read.OfView(v, day.times()), command.Attachment{Day: day.Start, Source: day.Source}
+	r, cmd := read.OfView(v, day.Times()), command.Attachment{Day: day.Start, Source: day.Source}
 	defer r.Close()
 	// Another version's files may be the very damage that this one is to mend. Only a write would read them.
-	readsOthers := slices.ContainsFunc(v.Segments, func(f *version.SegmentFile) bool { return f.IsStub() && day.overlaps(f) && f.Stub.Source != day.Source })
+	readsOthers := slices.ContainsFunc(v.Segments, func(f *version.SegmentFile) bool { return f.IsStub() && day.Overlaps(f) && f.Stub.Source != day.Source })
 	var newIDs []series.ID
 	hasRoom := s.CheckRoomFor(day) == nil
 	for i, one := range offered {
 		var own chunk.Summary
 		if r.Numbers.Has(numbers[i]) {
-			r.Focus(one.Key, numbers[i], day.times())
-			if own, err = totalOfPieces(r, day.times()); err != nil {
+			r.Focus(one.Key, numbers[i], day.Times())
+			if own, err = stub.TotalOfPieces(r, day.Times()); err != nil {
 				return counts, err
 			}
 		}
@@ -81,7 +81,7 @@ func (s *Store) judgeAttachment(v *version.View, judged *verdict.Verdict, day Ar
 			newIDs = append(newIDs, ids[i])
 		}
 	}
-	judged.Attach(cmd.Encode(), day.times(), newIDs)
+	judged.Attach(cmd.Encode(), day.Times(), newIDs)
 	return counts, nil
 }
 
@@ -178,29 +178,4 @@ func (s *Store) stubInMemory(all []*piece.RemoteSeries, numbers []uint64) (*vers
 		f.Disk, err = disk.Open(memory, name)
 	}
 	return f, err
-}
-
-// sealAttached writes the stubs of the commands through an index to the disk. It returns what it has written even if it fails.
-func (s *Store) sealAttached(through uint64) (sealed []*version.SegmentFile, _ error) {
-	var runs [][]*version.SegmentFile // each of one memtable and one source, in the order of keys
-	for _, f := range version.Where(s.versions.Current().Attached, func(f *version.AttachedStub) bool { return f.Index <= through }) {
-		i := slices.IndexFunc(runs, func(run []*version.SegmentFile) bool {
-			last := run[len(run)-1]
-			return last.Deleted == f.Deleted && last.Stub.Source == f.Stub.Source && joinedKeys(last, f.SegmentFile) != nil
-		})
-		if i < 0 {
-			i, runs = len(runs), append(runs, nil)
-		}
-		runs[i] = append(runs[i], f.SegmentFile)
-	}
-	for _, run := range runs {
-		written, err := output.WriteSegments(s.versions, nil, func(w *output.SegmentWriter) error { return w.Join(run) })
-		if err != nil {
-			return sealed, err
-		}
-		f := written[0]
-		f.Stub, f.Deleted, f.Replaced, f.Since = version.Stub{Source: run[0].Stub.Source}.Of(f), run[0].Deleted, run[0].Replaced, through
-		f.Keys, sealed = joinedKeys(run...), append(sealed, f)
-	}
-	return sealed, nil
 }

@@ -226,7 +226,7 @@ func (f *fleet) rate(name string, samples int, work func()) {
 	work()
 	f.await()
 	f.ReportMetric(float64(samples)/time.Since(start).Seconds()/1e6, name+"-Msamples/s")
-	f.store.jobs.running.Wait()
+	f.store.jobs.Settle()
 	cpu, _, written := usage()
 	f.ReportMetric(float64(cpu-cpuBefore)/float64(samples), name+"-cpu-ns/sample")
 	f.ReportMetric((written-writtenBefore)/float64(samples), name+"-files-B/sample")
@@ -292,7 +292,7 @@ func (f *fleet) evict() {
 func (f *fleet) finishDay(day int64) {
 	s := f.store
 	check(f, s.Flush(f.Context()))
-	s.jobs.update(func() { s.jobs.calendar.due = map[int64]bool{firstDay + day*chunk.Window: true} })
+	s.jobs.FinishDay(firstDay + day*chunk.Window)
 }
 
 func BenchmarkLive(b *testing.B) {
@@ -331,8 +331,8 @@ func BenchmarkLate(b *testing.B) {
 	f.evict()
 	send("sealed-cold", 4)
 
-	claim := must(f.store.jobs.claimAll(b.Context())) // so that the tombstone stays
-	defer f.store.jobs.unclaim(claim, true)
+	claim := must(f.store.jobs.ClaimAll(b.Context())) // so that the tombstone stays
+	defer f.store.jobs.Release(claim, true)
 	f.last++
 	must(apply(f.store, deletion(f.store, `{device="none"}`, math.MinInt64, math.MaxInt64)))
 	check(b, f.store.Flush(b.Context()))
@@ -352,7 +352,7 @@ func BenchmarkThirtyDays(b *testing.B) {
 	for day := range 30 {
 		f.backfill(day)
 	}
-	f.store.jobs.running.Wait()
+	f.store.jobs.Settle()
 	f.scans("day", 17)
 }
 

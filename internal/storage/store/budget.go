@@ -36,3 +36,9 @@ func (s *Store) locatorRoom(v *version.View) int64 {
 func (s *Store) repeatBytes(v *version.View) int64 {
 	return v.LocatorBytes() + s.sealed.unbuiltBytes.Load() + v.Deletions.Spared.Load().Bytes()
 }
+
+// hasSpareMemory reports whether the memtables are less than halfway from their freeze to making Apply wait.
+func (s *Store) hasSpareMemory(v *version.View) bool {
+	freeze, wait := s.memtableLimits(v)
+	return v.MemtableBytes() < (freeze+wait)/2
+}

@@ -79,7 +79,7 @@ func TestAMendEndsAllMarks(t *testing.T) {
 	}
 	mark, version := s.Mark(), s.Version(0, 1)
 	flipBit(t, s.versions.FS, s.versions.Current().Segments[0].Disk.Path, 0.1)
-	_, _ = s.Scrub(t.Context(), 1<<20) // which finds the damage
+	_, _ = s.Repair.Scrub(t.Context(), 1<<20) // which finds the damage
 	check(t, mend(s, peer))
 	if s.IsUnchangedSince(mark, 0, 1) || s.Version(0, 1).ID == version.ID {
 		t.Error("the mark holds, although a mend may change samples without an entry")

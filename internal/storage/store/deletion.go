@@ -123,9 +123,7 @@ func (s *Store) awaitTombstoneRoom(ctx context.Context, cmd []byte) error {
 	if hasRoom(s.versions.Current()) {
 		return nil
 	}
-	q := &s.jobs
-	q.update(func() { q.sealErr = nil })
-	err := q.await(ctx, func() (bool, error) { return hasRoom(s.versions.Current()) || !q.sealing && q.jobs == 0, nil })
+	err := s.jobs.AwaitOrIdle(ctx, hasRoom)
 	if v := s.versions.Current(); err == nil && !hasRoom(v) {
 		return fmt.Errorf("%d deletions cannot be purged, and leave no room for more: %w", len(v.Deletions.All), s.purgeObstacle(v))
 	}
@@ -159,4 +157,22 @@ func newTombstone(at *version.State, cmd []byte) (*version.Tombstone, error) {
 		return nil, err
 	}
 	return t, t.Compile()
+}
+
+// checkWork refuses a deletion that is over the limit by itself.
+func checkWork(t *version.Tombstone) error {
+	if t.Work <= version.MaxTombstoneWork {
+		return nil
+	}
+	const maxInstructions = version.MaxTombstoneWork / version.InstructionWork
+	for _, m := range slices.Concat(t.Filter...) {
+		if m.Steps() > maxInstructions {
+			return fault.New(fault.BadRequest, "the regular expression %.100q would slow every write while its deletion waits: "+
+				"it has too many states to be matched in one pass, and over %d instructions. "+
+				"Delete its alternatives in turn, or list the values, as in a|b|c", m.Value, maxInstructions)
+		}
+	}
+	return fault.New(fault.BadRequest, "the deletion would slow every write while it waits: its matchers that spell out "+
+		"no part of a value count for %d, and the limit is %d. Join them in one regular expression, or send several deletions",
+		t.Work, version.MaxTombstoneWork)
 }

@@ -19,6 +19,8 @@ import (
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
@@ -158,7 +160,7 @@ func TestAManifestWithTooManyDeletionsIsWorkedOffInTurns(t *testing.T) {
 			m.remove(filterFor(meter(i)), epoch, epoch)
 		}
 		// These come after the deletions, and are due for a merge when the store opens.
-		for i := range int64(2 * fanIn) {
+		for i := range int64(2 * compact.FanIn) {
 			saveMinute(t, s, m, 0, 40, epoch+1+i)
 			flush(t, s)
 			for _, f := range s.versions.Current().Segments {
@@ -179,10 +181,10 @@ func TestAManifestWithTooManyDeletionsIsWorkedOffInTurns(t *testing.T) {
 		if _, err := s.Scan(stream.Scan{Request: stream.Request{End: epoch + day}}, everything); !fault.Is(err, fault.Unavailable) {
 			t.Errorf("a scan gave %v", err)
 		}
-		if _, err := s.Supply(t.Context(), Want{End: epoch + day, AnyEdit: true}, 1); !errors.Is(err, ErrOutOfStep) {
+		if _, err := s.Repair.Supply(t.Context(), repair.Want{End: epoch + day, AnyEdit: true}, 1); !errors.Is(err, repair.ErrOutOfStep) {
 			t.Errorf("a peer's mend got %v", err)
 		}
-		if _, err := s.Tally(t.Context(), &Slice{End: epoch + day}, 0); !errors.Is(err, ErrOutOfStep) {
+		if _, err := s.Repair.Tally(t.Context(), &repair.Slice{End: epoch + day}, 0); !errors.Is(err, repair.ErrOutOfStep) {
 			t.Errorf("a comparison with a peer gave %v", err)
 		}
 		done := make(chan error)

@@ -14,7 +14,7 @@ import (
 func holdPurges(s *Store) (release func()) {
 	segments := s.versions.Current().Segments
 	mark := func(busy bool) {
-		s.jobs.update(func() {
+		s.jobs.Update(func() {
 			for _, f := range segments {
 				f.Busy = busy
 			}
@@ -38,7 +38,7 @@ func TestALateInspectionRewritesOnlyTheDaysOfADroppedSeries(t *testing.T) {
 				flush(t, s)
 			}
 			before, release := s.versions.Current().Segments, holdPurges(s)
-			s.jobs.update(func() { s.versions.Current().Tables[0].Busy = comesBack })
+			s.jobs.Update(func() { s.versions.Current().Tables[0].Busy = comesBack })
 
 			// A replica that catches up gets the deletion and the leader's sweep at once.
 			must(apply(s, deletion(s, meter(stray), math.MinInt64, math.MaxInt64)))

@@ -247,7 +247,7 @@ func TestADamagedExcerptIsMadeAgainAndFailsNothing(t *testing.T) {
 func TestAnExcerptLeavesTheDiskWithItsFile(t *testing.T) {
 	withNights(t, 100, func(n *nights) {
 		n.learn(dailyJob(tenth, oslo, 2))
-		defer n.Store.jobs.unclaim(must(n.Store.jobs.claimAll(n.Context())), false) // so that no job tidies up
+		defer n.Store.jobs.Release(must(n.Store.jobs.ClaimAll(n.Context())), false) // so that no job tidies up
 		check(n, n.versions.Commit(nil, nil, func(c *version.Contents) { c.Segments = nil }))
 		if left := n.excerptFiles(); len(left) != 1 {
 			n.Errorf("one table has the excerpts %q", left)

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
 	"kestrelgrid.example/sluice/internal/storage/store/output"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/read"
@@ -99,8 +100,7 @@ func (s *Store) fillTables(ctx context.Context, p Past) error {
 		err = s.versions.Commit(version.FilesOf(tables), nil, func(c *version.Contents) {
 			c.Tables, c.State.NextNumber = append(c.Tables, tables...), uint64(sealed)+1
 		})
-		s.jobs.update(nil)
-		if err := cmp.Or(err, s.jobs.await(ctx, func() (bool, error) { return s.jobs.jobs == 0, nil })); err != nil {
+		if err := cmp.Or(err, s.jobs.AwaitOrIdle(ctx, func(*version.View) bool { return false })); err != nil {
 			return err
 		}
 	}
@@ -155,7 +155,7 @@ func mergedSpans(seals []PastSeal) (spans []piece.Range) {
 			spans, day = append(spans, version.TimesOf(day)), nil
 		}
 		day = append(day, outline(seal.Times, seal.Samples)...)
-		for inputs := similar(day); inputs != nil; inputs = similar(day) {
+		for inputs := compact.Similar(day); inputs != nil; inputs = compact.Similar(day) {
 			inputs = slices.Clone(inputs)
 			day = version.ReplaceFiles(day, inputs, outline(version.TimesOf(inputs), version.SamplesOf(inputs)))
 		}

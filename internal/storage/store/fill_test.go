@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
@@ -76,7 +77,7 @@ func TestFillLeavesTheFilesOfLiveWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet, live := growingFleet{start: time.Now().UnixMilli()}, newStore(t, Options{})
 		seals := fleet.sendLive(t, live, 2*1440-45)
-		if got, want := time.Duration(seals[1].Samples)*time.Minute, SealInterval(40); (got - want).Abs() > tickInterval {
+		if got, want := time.Duration(seals[1].Samples)*time.Minute, SealInterval(40); (got - want).Abs() > compact.TickInterval {
 			t.Errorf("the store seals every %v, not every %v", got, want)
 		}
 		for i, seal := range seals {

@@ -20,6 +20,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
@@ -308,15 +309,15 @@ func holds(t testing.TB, s *Store, m model) {
 }
 
 // mend mends all the damage that s knows of.
-func mend(s *Store, peers ...Peer) error {
-	return s.Mend(context.Background(), MendOptions{Peers: peers, PageBytes: 2 << 10})
+func mend(s *Store, peers ...repair.Peer) error {
+	return s.Repair.Mend(context.Background(), repair.MendOptions{Peers: peers, PageBytes: 2 << 10})
 }
 
 // scrubAll makes a whole pass.
 func scrubAll(t testing.TB, s *Store) {
 	t.Helper()
 	for finished := false; !finished; {
-		finished = must(s.Scrub(context.Background(), 10<<10))
+		finished = must(s.Repair.Scrub(context.Background(), 10<<10))
 	}
 }
 
@@ -351,9 +352,7 @@ func saveMinute(t testing.TB, s *Store, m model, first, end int, at int64) {
 func flush(t testing.TB, s *Store) {
 	t.Helper()
 	check(t, s.Flush(context.Background()))
-	s.jobs.running.Wait()
-	// Taking the scheduler's lock shows the race detector that the jobs of a later tick come after that wait.
-	check(t, s.jobs.await(context.Background(), func() (bool, error) { return true, nil }))
+	s.jobs.Settle()
 }
 
 // A meteredDisk counts the pages that are read from the files with a suffix.

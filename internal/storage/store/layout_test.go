@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/budget"
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
@@ -76,7 +77,7 @@ func (m *meters) restore(days int) {
 
 // leaveAlone waits until the store has nothing more to do.
 func leaveAlone() {
-	time.Sleep(20 * tickInterval)
+	time.Sleep(20 * compact.TickInterval)
 	synctest.Wait()
 }
 
@@ -170,7 +171,7 @@ func TestTheSegmentsOfTheCurrentDayDoNotOverlap(t *testing.T) {
 			flush(t, m.store)
 			from += minutes
 			segments := m.store.versions.Current().Segments
-			if len(segments) > dayParts {
+			if len(segments) > compact.DayParts {
 				t.Fatalf("after minute %d, the day has %d segments", from, len(segments))
 			}
 			for i, f := range segments[1:] {
@@ -224,7 +225,7 @@ func TestTenThousandSmallDaysShareSegments(t *testing.T) {
 	large(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const days, sealedAlone = 10_000, maxSegments + 60
+		const days, sealedAlone = 10_000, compact.MaxSegments + 60
 		s, m := newStore(t, Options{FS: vfs.NewMem(), Memory: 18 << 20}), model{}
 		for n := range int64(days) {
 			if saveMinute(t, s, m, 0, 3, n*day); n < sealedAlone {
@@ -232,7 +233,7 @@ func TestTenThousandSmallDaysShareSegments(t *testing.T) {
 			}
 		}
 		leaveAlone()
-		if n := len(s.versions.Current().Segments); n > maxSegments || n < maxSegments/2 {
+		if n := len(s.versions.Current().Segments); n > compact.MaxSegments || n < compact.MaxSegments/2 {
 			t.Errorf("there are %d segments", n)
 		}
 		holds(t, s, m)
@@ -245,7 +246,7 @@ func TestAScanOfManyDaysFitsItsMemory(t *testing.T) {
 	long.Only(t)
 	large(t)
 	s := newStore(t, Options{FS: vfs.NewMem()})
-	const days, count = maxSegments, 200
+	const days, count = compact.MaxSegments, 200
 	for n := range int64(days) {
 		saveMinute(t, s, model{}, 0, count, n*day)
 		flush(t, s)
@@ -261,19 +262,19 @@ func TestALastMergeRestsWhileAScanIsOpen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStore(t, Options{})
 		// rest returns for how long a job stops after a turn of work.
-		rest := func(kind jobKind, meanwhile func()) time.Duration {
-			job := throttle{store: s, kind: kind, resumed: time.Now(), applied: s.Applied()}
-			time.Sleep(turn)
+		rest := func(kind compact.Kind, meanwhile func()) time.Duration {
+			job := s.jobs.NewThrottle(kind)
+			time.Sleep(compact.Turn)
 			meanwhile()
 			began := time.Now()
-			check(t, job.pause())
+			check(t, job.Pause())
 			return time.Since(began)
 		}
-		alone := rest(lastMerge, func() {})
-		besideWrites := rest(lastMerge, func() { save(t, s, numbered(0), evenly(epoch, 1, 1, 1)) })
+		alone := rest(compact.LastMerge, func() {})
+		besideWrites := rest(compact.LastMerge, func() { save(t, s, numbered(0), evenly(epoch, 1, 1, 1)) })
 		defer must(s.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, everything)).Close()
-		besideScan, ofUpkeep := rest(lastMerge, func() {}), rest(merge, func() {})
-		if alone != 0 || besideWrites < turn || besideScan < 5*turn || ofUpkeep != 0 {
+		besideScan, ofUpkeep := rest(compact.LastMerge, func() {}), rest(compact.Merge, func() {})
+		if alone != 0 || besideWrites < compact.Turn || besideScan < 5*compact.Turn || ofUpkeep != 0 {
 			t.Errorf("the rests are %v, %v, %v and %v", alone, besideWrites, besideScan, ofUpkeep)
 		}
 	})
@@ -321,12 +322,12 @@ func TestPeriods(t *testing.T) {
 		start := series.MinTime + random.Int64N(series.MaxTime-series.MinTime)
 		times := version.AllTimes
 		times.Start, times.End = start, min(start+int64(math.Exp2(random.Float64()*50)), series.MaxTime)
-		p, cuts := version.PeriodOf(times), cutsOf(times)
+		p, cuts := version.PeriodOf(times), compact.CutsOf(times)
 		if p.Level > version.TopLevel || p.Start() > times.Start || (version.Period{Level: p.Level, Index: p.Index + 1}).Start() <= times.End {
 			t.Fatalf("%+v lies in %+v", times, p)
 		}
 		for i, end := range append(cuts, times.End+1) {
-			if times.End = end - 1; p.Level > 0 && version.PeriodOf(times).Level >= p.Level || i == maxParts {
+			if times.End = end - 1; p.Level > 0 && version.PeriodOf(times).Level >= p.Level || i == compact.MaxParts {
 				t.Fatalf("part %d of %+v is %+v", i, p, times)
 			}
 			times.Start = end

@@ -10,14 +10,15 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // goOnAlone does what the seed of a shard does, whose log ends where the store is.
-func goOnAlone(t *testing.T, s *Store, peers ...Peer) {
+func goOnAlone(t *testing.T, s *Store, peers ...repair.Peer) {
 	t.Helper()
-	check(t, s.UndoMendsAhead(t.Context(), s.Applied()))
-	check(t, s.Mend(t.Context(), MendOptions{Peers: peers, PageBytes: 1 << 20, AcceptLoss: true, GiveUpKeys: true}))
+	check(t, s.Repair.UndoMendsAhead(t.Context(), s.Applied()))
+	check(t, s.Repair.Mend(t.Context(), repair.MendOptions{Peers: peers, PageBytes: 1 << 20, AcceptLoss: true, GiveUpKeys: true}))
 	if flush(t, s); s.Stats().DamagedFiles > 0 || s.Mended() > s.Applied() {
 		t.Fatalf("%d files are damaged, and the store shows entry %d at %d", s.Stats().DamagedFiles, s.Mended(), s.Applied())
 	}
@@ -43,7 +44,7 @@ func TestAMendUncoversNoReplacedValueForADeletionThatIsGivenUp(t *testing.T) {
 	for name, meanwhile := range map[string]func(*testing.T, *Store, *sizedDisk) *Store{
 		"at once": func(_ *testing.T, s *Store, _ *sizedDisk) *Store { return s },
 		"after a purge and a restart": func(t *testing.T, s *Store, d *sizedDisk) *Store {
-			holdJobs(s, false)
+			s.jobs.Hold(false)
 			leaveAlone()
 			if v := s.versions.Current(); len(v.Replacers(v.Segments[0])) > 0 {
 				t.Fatal("the day is not purged")
@@ -70,7 +71,7 @@ func TestAMendUncoversNoReplacedValueForADeletionThatIsGivenUp(t *testing.T) {
 func TestAPeerThatIsNotAheadSuppliesWhatAnUndoneMendHadBrought(t *testing.T) {
 	t.Parallel()
 	s, ahead, level := newStore(t, Options{}), newStore(t, Options{}), newStore(t, Options{})
-	holdJobs(s, true)
+	s.jobs.Hold(true)
 	m := daysInOrder(t, 2, s, ahead, level)
 	saveOne(m, epoch+5*minute, 7, true, s, ahead, level)
 	saveOne(model{}, epoch, 8, true, ahead)
@@ -86,7 +87,7 @@ func TestAPeerThatIsNotAheadSuppliesWhatAnUndoneMendHadBrought(t *testing.T) {
 func mendedAhead(t *testing.T) (s *Store, d *sizedDisk, m model, entries [][]byte) {
 	d = newSizedDisk()
 	s, peer := newStore(t, Options{FS: d}), newStore(t, Options{})
-	holdJobs(s, true)
+	s.jobs.Hold(true)
 	m = daysInOrder(t, 2, s, peer)
 	late := evenly(epoch+1, 5*minute, 200, 3)
 	m.add(numbered(1), late)
@@ -110,7 +111,7 @@ func TestAnUndoneMendTakesNoOtherSegmentWithIt(t *testing.T) {
 		s, _, m, entries := mendedAhead(t)
 		must(apply(s, entries[0])) // which has the day purged
 		m.remove(filterFor(meter(2)), epoch, epoch)
-		holdJobs(s, false)
+		s.jobs.Hold(false)
 		time.Sleep(48 * time.Hour)
 		goOnAlone(t, s)
 		m.forget(func(key series.Key, at int64) bool { // the damaged chunk
@@ -124,7 +125,7 @@ func TestAMendIsFinalOnceItsEntriesAreDurable(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, _, m, entries := mendedAhead(t)
-		holdJobs(s, false)
+		s.jobs.Hold(false)
 		for _, entry := range entries {
 			must(apply(s, entry))
 		}
@@ -154,7 +155,7 @@ func TestADeletionFreesAFullDiskOfAProvisionalMend(t *testing.T) {
 		for _, entry := range entries {
 			must(apply(s, entry))
 		}
-		holdJobs(s, false)
+		s.jobs.Hold(false)
 		if err := s.Flush(t.Context()); !errors.Is(err, ErrFull) || len(s.versions.Current().ProvisionalMends) == 0 {
 			t.Fatalf("a flush gave %v", err)
 		}
@@ -172,7 +173,7 @@ func TestAStoreThatGoesOnAloneGivesUpKeysThatNoReplicaHas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newSizedDisk()
 		s := newStore(t, Options{FS: d})
-		holdJobs(s, true)
+		s.jobs.Hold(true)
 		withKey := must(prepare(s, []write{{numbered(0), evenly(epoch+1, 1, 1, 1)}}, false)) // which is late in the log
 		daysInOrder(t, 1, s)
 		m := model{}
@@ -186,8 +187,10 @@ func TestAStoreThatGoesOnAloneGivesUpKeysThatNoReplicaHas(t *testing.T) {
 		}
 		scrubAll(t, s)
 
-		away := peerFunc(func(context.Context, Want, int) (Page, error) { return Page{}, errors.New("it is away") })
-		if s.Mend(t.Context(), MendOptions{Peers: []Peer{away}, PageBytes: 1 << 20, AcceptLoss: true, GiveUpKeys: true}) == nil {
+		away := peerFunc(func(context.Context, repair.Want, int) (repair.Page, error) {
+			return repair.Page{}, errors.New("it is away")
+		})
+		if s.Repair.Mend(t.Context(), repair.MendOptions{Peers: []repair.Peer{away}, PageBytes: 1 << 20, AcceptLoss: true, GiveUpKeys: true}) == nil {
 			t.Fatal("keys are given up beside a peer that may have them")
 		}
 		goOnAlone(t, s, peerFunc(hasLostAll))

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
 
 // With giantSeries, the last front leaves a rest that is too small to be split. That depends on the size of a row.
@@ -53,13 +54,13 @@ func (g *giant) upgrade(free int64) {
 }
 
 // damage flips a bit in each of some places, and has the store remember that.
-func (g *giant) damage(offsets ...int64) ScrubProgress {
+func (g *giant) damage(offsets ...int64) repair.ScrubProgress {
 	f := g.versions.Current().Segments[0]
 	for _, offset := range offsets {
 		flipBit(g.t, g.disk, f.Disk.Path, (float64(offset)+0.5)/float64(f.Size))
 	}
 	scrubAll(g.t, g.Store)
-	return g.ScrubProgress()
+	return g.Repair.ScrubProgress()
 }
 
 // pageNear returns the offset of a page at about a share of the segment. It finds one by what damage there does.
@@ -119,7 +120,7 @@ func TestADamagedSegmentOfMonthsIsMendedWithinTheFreeSpace(t *testing.T) {
 			withGiant(t, vfs.Default, func(t *testing.T, g *giant) {
 				found := g.damage(places(g)...)
 				g.upgrade(g.held / 3)
-				g.ResumeScrub(found)
+				g.Repair.ResumeScrub(found)
 				check(t, mend(g.Store, g.peer))
 				if g.Stats().DamagedFiles > 0 {
 					t.Error("the mend has left damage")
@@ -138,8 +139,8 @@ func TestWhatAMendLeavesOfASegmentHasItsChecksum(t *testing.T) {
 	withGiant(t, vfs.Default, func(t *testing.T, g *giant) {
 		found := g.damage(0)
 		g.upgrade(g.held / 3)
-		g.ResumeScrub(found)
-		g.jobs.update(func() { g.jobs.rewriting = true }) // keeps the rest from being split
+		g.Repair.ResumeScrub(found)
+		g.jobs.Restrict() // keeps the rest from being split
 		check(t, mend(g.Store, g.peer))
 		scrubAll(t, g.Store)
 		segments := g.versions.Current().Segments
@@ -154,7 +155,7 @@ func TestAMendOfFrontsGoesOnAfterARestartAndInACopy(t *testing.T) {
 	withGiant(t, vfs.Default, func(t *testing.T, g *giant) {
 		found := g.damage(g.held * 2 / 3)
 		g.upgrade(g.held / 3)
-		g.ResumeScrub(found)
+		g.Repair.ResumeScrub(found)
 		if err := mend(g.Store, new(hungPeer)); err == nil || !hasMoved(g.versions.Current().Segments) {
 			t.Fatalf("without a peer, the fronts before the damage have not moved: %v", err)
 		}
@@ -178,7 +179,7 @@ func TestAMendFreesNoFrontThatASnapshotReads(t *testing.T) {
 	withGiant(t, vfs.Default, func(t *testing.T, g *giant) {
 		found := g.damage(g.held * 2 / 3)
 		g.upgrade(g.held / 3)
-		g.ResumeScrub(found)
+		g.Repair.ResumeScrub(found)
 		snapshot, fs := must(g.Snapshot()), vfs.NewMem()
 		if mend(g.Store, g.peer) == nil {
 			t.Fatal("the mend has had room")
@@ -215,7 +216,7 @@ func TestWithoutHardLinksAMendWaitsForRoom(t *testing.T) {
 	withGiant(t, diskWithoutLinks{vfs.Default}, func(t *testing.T, g *giant) {
 		found := g.damage(g.held / 2)
 		g.upgrade(g.held / 3)
-		g.ResumeScrub(found)
+		g.Repair.ResumeScrub(found)
 		_ = mend(g.Store, g.peer) // which may be the first to try a link
 		if err := mend(g.Store, g.peer); !errors.Is(err, ErrFull) {
 			t.Fatalf("the mend ended with %v", err)

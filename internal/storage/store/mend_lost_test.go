@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/read"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
@@ -36,14 +37,14 @@ func zeroChunks(t *testing.T, s *Store, isLost func(key series.Key, start int64)
 
 // giveUp mends the first store with an override, and returns how many calls that took.
 func giveUp(t *testing.T, stores [3]*Store) (calls int) {
-	opts := MendOptions{PageBytes: 1 << 20, AcceptLoss: true}
+	opts := repair.MendOptions{PageBytes: 1 << 20, AcceptLoss: true}
 	for _, peer := range stores[1:] {
-		opts.Peers = append(opts.Peers, peerFunc(func(ctx context.Context, w Want, bytes int) (Page, error) {
+		opts.Peers = append(opts.Peers, peerFunc(func(ctx context.Context, w repair.Want, bytes int) (repair.Page, error) {
 			calls++
-			return peer.Supply(ctx, w, bytes)
+			return peer.Repair.Supply(ctx, w, bytes)
 		}))
 	}
-	check(t, stores[0].Mend(t.Context(), opts))
+	check(t, stores[0].Repair.Mend(t.Context(), opts))
 	return calls
 }
 
@@ -55,7 +56,7 @@ func TestARunOfLostChunksKeepsWhatAPeerCanRead(t *testing.T) {
 	all, m := noisy(epoch, 1000, count, 0), model{}
 	for r := range stores {
 		s := newStore(t, Options{})
-		holdJobs(s, true)
+		s.jobs.Hold(true)
 		for i := range 3 {
 			save(t, s, numbered(i), all.Slice(0, first))
 		}
@@ -87,7 +88,7 @@ func TestLostReplacementsAreGivenUpTogether(t *testing.T) {
 	m := model{}
 	for r := range stores {
 		s := newStore(t, Options{})
-		holdJobs(s, true)
+		s.jobs.Hold(true)
 		for _, replace := range []bool{false, true} {
 			var items []write
 			for i := range count {

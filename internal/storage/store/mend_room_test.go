@@ -9,26 +9,28 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // A meteredPeer counts the bytes that it supplies.
 type meteredPeer struct {
-	Peer
+	repair.Peer
 	bytes int64
 }
 
-func (p *meteredPeer) Supply(ctx context.Context, w Want, bytes int) (Page, error) {
+func (p *meteredPeer) Supply(ctx context.Context, w repair.Want, bytes int) (repair.Page, error) {
 	page, err := p.Peer.Supply(ctx, w, bytes)
 	p.bytes += int64(len(page.Records))
 	return page, err
 }
 
 // A releasedPeer answers as the releases that know nothing of what the asker holds.
-type releasedPeer struct{ Peer }
+type releasedPeer struct{ repair.Peer }
 
-func (p releasedPeer) Supply(ctx context.Context, w Want, bytes int) (Page, error) {
-	return p.Peer.Supply(ctx, Want{
+func (p releasedPeer) Supply(ctx context.Context, w repair.Want, bytes int) (repair.Page, error) {
+	return p.Peer.Supply(ctx, repair.Want{
 		After: w.After, Through: w.Through, Start: w.Start, End: w.End,
 		Durable: w.Durable, LastEdit: w.LastEdit, AnyEdit: w.AnyEdit,
 	}, bytes)
@@ -152,7 +154,7 @@ func TestAMendKeepsAReplacementThatAnotherMendHasCopied(t *testing.T) {
 	t.Parallel()
 	s, peer := newStore(t, Options{}), newStore(t, Options{})
 	m := daysInOrder(t, 40, s, peer)
-	holdJobs(s, true)
+	s.jobs.Hold(true)
 	late, replacing := lateReadings(t, m, minute, false, s, peer), lateReadings(t, m, 0, true, s, peer)
 	flipBit(t, s.versions.FS, late.Disk.Path, inItsPage)
 	flipBit(t, s.versions.FS, replacing.Disk.Path, inItsPage)
@@ -164,19 +166,9 @@ func TestAMendKeepsAReplacementThatAnotherMendHasCopied(t *testing.T) {
 	v := must(s.versions.Acquire())
 	defer v.Release()
 	oneDay := version.Where(v.Segments, func(f *version.SegmentFile) bool { return f.Times.Start >= epoch+day && f.Times.End < epoch+2*day })
-	l := newLayout(&v.Contents, conditions{removals: v.Removals(false)})
-	check(t, s.run(l, fileJob{kind: merge, segments: oneDay}))
+	l := compact.NewLayout(&v.Contents, compact.Conditions{Removals: v.Removals(false)})
+	check(t, s.jobs.Run(l, compact.Job{Kind: compact.Merge, Segments: oneDay}))
 	holds(t, s, m)
-}
-
-// holdJobs keeps a store from starting jobs, or ends that. It still seals.
-func holdJobs(s *Store, held bool) {
-	const many = 1000
-	s.jobs.update(func() {
-		if s.jobs.jobs %= many; held {
-			s.jobs.jobs += many
-		}
-	})
 }
 
 func TestAMendKeepsWhatWasWrittenAgainAfterADeletion(t *testing.T) {
@@ -185,7 +177,7 @@ func TestAMendKeepsWhatWasWrittenAgainAfterADeletion(t *testing.T) {
 		s, peer := newStore(t, Options{}), newStore(t, Options{})
 		m := daysInOrder(t, 2, s, peer)
 		lateReadings(t, m, minute, false, s, peer)
-		s.jobs.update(func() { s.jobs.rewriting = true }) // so the deletion waits
+		s.jobs.Restrict() // so the deletion waits
 		for _, store := range []*Store{s, peer} {
 			must(apply(store, deletion(store, "*", epoch+minute, epoch+day+minute)))
 			flush(t, store)
@@ -239,8 +231,8 @@ func TestAMendDoesNotCountOnASampleThatAPurgeIsTakingAway(t *testing.T) {
 			t.Fatal("the mend has not waited for the purge")
 		}
 		flip()
-		began := newLayout(&before.Contents, conditions{removals: before.Removals(false)})
-		check(t, s.run(began, fileJob{kind: purge, segments: []*version.SegmentFile{old}}))
+		began := compact.NewLayout(&before.Contents, compact.Conditions{Removals: before.Removals(false)})
+		check(t, s.jobs.Run(began, compact.Job{Kind: compact.Purge, Segments: []*version.SegmentFile{old}}))
 		flip()
 		release()
 		check(t, <-mended)
@@ -251,7 +243,7 @@ func TestAMendDoesNotCountOnASampleThatAPurgeIsTakingAway(t *testing.T) {
 func TestRepairsLeaveTheRoomThatWritesNeed(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	for name, repair := range map[string]func(t *testing.T, s, peer *Store){
+	for name, heal := range map[string]func(t *testing.T, s, peer *Store){
 		"the mend of a segment": func(t *testing.T, s, peer *Store) {
 			flipBit(t, s.versions.FS, segmentPath(s), 0.5)
 			scrubAll(t, s)
@@ -283,7 +275,7 @@ func TestRepairsLeaveTheRoomThatWritesNeed(t *testing.T) {
 			s = openStore(t, Options{FS: d, Version3: never, Memory: 1 << 20})
 			d.leaveFree(s.versions.Budget.DiskMargin() + 1<<20)
 			d.least = math.MaxInt64
-			repair(t, s, peer)
+			heal(t, s, peer)
 			if least := d.leastFree(); least < s.versions.Budget.DiskMargin() {
 				t.Errorf("%d bytes were left, and writes need %d", least, s.versions.Budget.DiskMargin())
 			}

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
+	"kestrelgrid.example/sluice/internal/storage/store/stub"
 )
 
 // dangle removes the files of the store's stubs, and tells it so.
@@ -16,7 +19,7 @@ func (a *archivedStore) dangle(latest publishedDay) {
 		a.objects.Delete(source + "/0")
 	}
 	flush(a.t, a.Store) // so that no job replaces the stub later
-	check(a.t, a.SetDangling(a.t.Context(), Dangling{sources, func(context.Context, int64) (DayFiles, func(), error) {
+	check(a.t, a.Repair.SetDangling(a.t.Context(), repair.Dangling{Sources: sources, OpenLatest: func(context.Context, int64) (stub.DayFiles, func(), error) {
 		return latest.files(), func() {}, nil
 	}}))
 	if a.Stats().DamagedFiles == 0 {
@@ -57,7 +60,7 @@ func TestABackupWithOtherSamplesMendsNoStub(t *testing.T) {
 	a, other := newArchivedStore(t, 20, 1, 1<<30), newArchivedStore(t, 20, 1, 1<<30)
 	saveOne(other.model, epoch, 5, true, other.Store)
 	a.dangle(a.backUp(other.model, epoch, 1))
-	if loss, _ := errors.AsType[*LossError](mend(a.Store)); loss == nil || !strings.Contains(loss.Error(), "meter-0000000") {
+	if loss, _ := errors.AsType[*repair.LossError](mend(a.Store)); loss == nil || !strings.Contains(loss.Error(), "meter-0000000") {
 		t.Fatalf("the mend does not name the series that differs: %v", loss)
 	}
 	a.delete(`{id="meter-0000000"}`, epoch, epoch+day-1)
@@ -71,7 +74,7 @@ func TestADayStaysIfAChunkOfItsBackupIsDamaged(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			a := newArchivedStore(t, 20, 1, 1<<30)
 			if isLocal {
-				check(t, a.Archive(t.Context(), ArchivedDay{Start: epoch}, DayFiles{}))
+				check(t, a.Archive(t.Context(), stub.ArchivedDay{Start: epoch}, stub.DayFiles{}))
 			}
 			next := a.backUp(a.model, epoch, 1)
 			object, _ := a.objects.Load(next.Source + "/0")

@@ -16,6 +16,8 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
@@ -144,7 +146,7 @@ func TestAMendFromAPeerThatIsAheadIsReadOnlyOnceItHasCaughtUp(t *testing.T) {
 		t.Errorf("a verdict by samples from the future is admitted: %v", err)
 	}
 	for i, cmd := range log {
-		if _, err := drain(s.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, everything)); !errors.Is(err, ErrOutOfStep) {
+		if _, err := drain(s.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, everything)); !errors.Is(err, repair.ErrOutOfStep) {
 			t.Fatalf("%d entries before the peer's place, a scan gave %v", len(log)-i, err)
 		}
 		must(apply(s, cmd))
@@ -165,7 +167,7 @@ func TestAStoreThatAMendHasPutAheadIsCopiedAsItIs(t *testing.T) {
 	defer snapshot.Close()
 	check(t, Restore(fs, testDir, testID, io.NewSectionReader(snapshot, 0, snapshot.Size)))
 	copied := openStore(t, Options{FS: fs})
-	if _, err := drain(copied.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, everything)); !errors.Is(err, ErrOutOfStep) {
+	if _, err := drain(copied.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, everything)); !errors.Is(err, repair.ErrOutOfStep) {
 		t.Fatalf("before the peer's place, a scan of the copy gave %v", err)
 	}
 	must(apply(copied, cmd))
@@ -288,8 +290,8 @@ func TestAMendBringsNothingBackThatWasDeletedDuringAMerge(t *testing.T) {
 	cmd := deletion(s, "*", epoch+minute, epoch+minute)
 	must(apply(s, cmd))
 	flush(t, s)
-	began := newLayout(&before.Contents, conditions{removals: before.Removals(false)})
-	check(t, s.run(began, fileJob{kind: merge, segments: before.Segments}))
+	began := compact.NewLayout(&before.Contents, compact.Conditions{Removals: before.Removals(false)})
+	check(t, s.jobs.Run(began, compact.Job{Kind: compact.Merge, Segments: before.Segments}))
 	if v := s.versions.Current(); len(before.Segments) != 2 || len(v.Segments) != 1 || len(v.Tombstones) > 0 {
 		t.Fatalf("%d segments have become %+v", len(before.Segments), v.Contents)
 	}
@@ -329,9 +331,9 @@ func TestTwoTablesThatHaveLostDifferentKeysMendEachOther(t *testing.T) {
 // A hungPeer counts the requests that would have timed out.
 type hungPeer struct{ requests int }
 
-func (p *hungPeer) Supply(context.Context, Want, int) (Page, error) {
+func (p *hungPeer) Supply(context.Context, repair.Want, int) (repair.Page, error) {
 	p.requests++
-	return Page{}, context.DeadlineExceeded
+	return repair.Page{}, context.DeadlineExceeded
 }
 
 func TestAMendWaitsForAHungPeerOnlyOnce(t *testing.T) {
@@ -364,7 +366,7 @@ func TestAFileThatCannotBeReadHoldsUpNoScrubOfTheOthers(t *testing.T) {
 	refused.Store(files[0].Disk.Path)
 	flipBit(t, mem, files[1].Disk.Path, 0.5)
 	for range 4 {
-		if finished, _ := s.Scrub(t.Context(), 1<<20); finished {
+		if finished, _ := s.Repair.Scrub(t.Context(), 1<<20); finished {
 			t.Error("a pass that left a file out counts as finished")
 		}
 	}

@@ -8,7 +8,9 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/stub"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
@@ -53,7 +55,7 @@ func (a *modelArchive) act(r *replica) {
 	case n < 4:
 		a.archiveOn(r, pick(a.history, a.backups...).publishedDay)
 	case n < 5 && a.rand.IntN(4) == 0:
-		a.archiveOn(r, publishedDay{ArchivedDay: ArchivedDay{Start: pick(a.history, a.backups...).Start}})
+		a.archiveOn(r, publishedDay{ArchivedDay: stub.ArchivedDay{Start: pick(a.history, a.backups...).Start}})
 	case n < 7:
 		a.attach(r, pick(a.history, a.backups...))
 	}
@@ -61,7 +63,7 @@ func (a *modelArchive) act(r *replica) {
 
 func (a *modelArchive) archiveOn(r *replica, d publishedDay) {
 	a.retry(r, func() error {
-		if err := r.Archive(a.t.Context(), d.ArchivedDay, d.files()); !errors.Is(err, ErrUnsettled) {
+		if err := r.Archive(a.t.Context(), d.ArchivedDay, d.files()); !errors.Is(err, compact.ErrUnsettled) {
 			return err
 		}
 		return nil

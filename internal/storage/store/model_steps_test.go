@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
 
 // This file has the steps from which a random history draws: writes, deletions, faults and scans.
@@ -231,7 +232,7 @@ func (h *history) damage(r *replica) {
 			must(apply(h.laggard, h.log[h.laggard.Applied()].command))
 		}
 	}
-	peers := []Peer{h.laggard, peer.Store}
+	peers := []repair.Peer{h.laggard, peer.Store}
 	h.rand.Shuffle(len(peers), reflect.Swapper(peers))
 	check(h.t, mend(r.Store, peers...))
 }

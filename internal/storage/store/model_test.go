@@ -25,6 +25,9 @@ import (
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/daily"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
+	"kestrelgrid.example/sluice/internal/storage/store/excerpt"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
 
@@ -370,8 +373,8 @@ func (h *history) finish() {
 		if r.Durable() != r.Applied() || len(v.Tombstones) > 0 || v.Dropped.Len() > 0 || r.SweepDue() {
 			h.t.Fatalf("replica %d has work left at index %d: %+v", i, r.Applied(), v.Contents)
 		}
-		if r.ExcerptsDue() > 0 && len(planExcerpts(&v.Contents, v.Subjects, time.Now().Add(-tickInterval)).due) == 0 {
-			time.Sleep(tickInterval + time.Second) // the clock has made them due since the last tick
+		if r.ExcerptsDue() > 0 && len(excerpt.NewPlan(&v.Contents, v.Subjects, time.Now().Add(-compact.TickInterval)).Due) == 0 {
+			time.Sleep(compact.TickInterval + time.Second) // the clock has made them due since the last tick
 			v = r.versions.Current()
 		}
 		if paths, _, _ := r.versions.List(); r.ExcerptsDue() > 0 || !h.failing && len(paths) != len(slices.Collect(v.FilesAndExcerpts)) {
@@ -386,8 +389,8 @@ func (h *history) finish() {
 		if stats := r.Stats(); stats.Series != want.series || samples != want.samples && !mended {
 			h.t.Fatalf("replica %d has %d series and %d samples on disk, not %+v", i, stats.Series, samples, want)
 		}
-		all := Want{FirstNumber: 1, LastNumber: math.MaxUint64, Generation: v.State.Generation}
-		tables[i] = must(r.Supply(context.Background(), all, math.MaxInt)).Records
+		all := repair.Want{FirstNumber: 1, LastNumber: math.MaxUint64, Generation: v.State.Generation}
+		tables[i] = must(r.Repair.Supply(context.Background(), all, math.MaxInt)).Records
 	}
 	if !slices.Equal(tables[0], tables[1]) {
 		h.t.Fatal("the replicas number their series differently")

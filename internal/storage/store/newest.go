@@ -20,7 +20,7 @@ type newestTimes struct {
 	bytes   atomic.Int64
 }
 
-// grow makes room for the numbers below next, as far as maxBytes allows.
+// grow makes room for the numbers below next, as far as MaxBytes allows.
 func (n *newestTimes) grow(next uint64, maxBytes int64) {
 	if len(n.seconds) == 0 {
 		n.seconds = make([]uint32, 1)

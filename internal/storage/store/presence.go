@@ -49,7 +49,7 @@ func (p *presence) begin() uint64 {
 	return p.round
 }
 
-// add notes a fragment of a segment whose numbers end with last, unless p would then hold more than maxBytes.
+// add notes a fragment of a segment whose numbers end with last, unless p would then hold more than MaxBytes.
 func (p *presence) add(number uint64, t int64, last uint64, maxBytes int64) (fits bool) {
 	bits := p.days[version.DayNumber(t)]
 	if words := int(last/64 + 1); len(bits) < words {
@@ -67,13 +67,4 @@ func (p *presence) add(number uint64, t int64, last uint64, maxBytes int64) (fit
 	}
 	bits[number/64] |= 1 << (number % 64)
 	return true
-}
-
-// listedTogether returns the round in which all inputs were listed, which then holds for what they are merged into.
-func listedTogether(inputs []*version.SegmentFile) uint64 {
-	round := inputs[0].ListedIn.Load()
-	for _, f := range inputs {
-		round = min(round, f.ListedIn.Load())
-	}
-	return round
 }

@@ -21,6 +21,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
 )
 
 // folderBytes returns all files of the store, end to end.
@@ -67,7 +68,7 @@ func TestDeletedAndReplacedBytesLeaveTheDisk(t *testing.T) {
 
 		must(apply(s, must(prepare(s, []write{{numbered(7), evenly(epoch+1, 1, 1, 5)}}, true))))
 		m.set(numbered(7), epoch+1, 5)
-		time.Sleep(tickInterval)
+		time.Sleep(compact.TickInterval)
 		synctest.Wait()
 		if onDisk(replaced) {
 			t.Error("the replaced value is on disk")
@@ -88,7 +89,7 @@ func TestExpiredDaysGoBesideASampleACenturyAhead(t *testing.T) {
 		t.Fatalf("hiding days changed the size from %d to %d", before, after)
 	}
 	must(apply(s, PurgeCommand(epoch+9*day)))
-	s.jobs.running.Wait()
+	s.jobs.Settle()
 	if stats := s.Stats(); stats.DiskBytes > before/5 || stats.MinTime != epoch+9*day {
 		t.Errorf("of %d bytes, there is %+v", before, stats)
 	}

@@ -11,10 +11,10 @@ import (
 // applied, and neither a read nor a deletion has to wait behind one.
 func (s *Store) Full() bool {
 	if s.versions.SpareRoom() >= 0 {
-		return s.jobs.retryFullSeal()
+		return s.jobs.RetryFullSeal()
 	}
 	if len(s.versions.Current().Excerpts) > 0 {
-		s.jobs.update(nil) // which drops them
+		s.jobs.Review() // which drops them
 	}
 	// A seal needs less than is kept for it, and lets the replica trim its log.
 	if s.applying.TryLock() {
@@ -40,9 +40,7 @@ func (s *Store) NeedsSeal(logBytes int64) bool {
 	if v.MemtableBytes()+memoryPerLogByte*logBytes <= total && v.MaySealMore() {
 		return false
 	}
-	s.jobs.mu.Lock()
-	defer s.jobs.mu.Unlock()
-	return s.jobs.sealErr == nil // a store that has failed says so by other means
+	return !s.jobs.HasFailedSeal() // a store that has failed says so by other means
 }
 
 // IsSealing reports whether a memtable waits for the end of its seal.
@@ -57,3 +55,7 @@ func (s *Store) mayOverdraw(err error) bool {
 	_, count := v.CountFrozen()
 	return errors.Is(err, ErrFull) && count < version.MaxFrozen && v.MemtableBytes() <= total+s.versions.Budget.Command()
 }
+
+// SealFailure returns why the last seal has failed, unless the disk was only full. Such a store soon refuses
+// deletions, and later all commands.
+func (s *Store) SealFailure() error { return s.jobs.SealFailure() }

@@ -19,7 +19,9 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
@@ -78,7 +80,7 @@ func (h *lossHistory) run() {
 		for _, s := range h.stores {
 			check(h.t, h.catchUp(s))
 			if h.IntN(4) == 0 {
-				holdJobs(s, h.IntN(4) > 0)
+				s.jobs.Hold(h.IntN(4) > 0)
 			}
 			if h.IntN(2) == 0 {
 				check(h.t, s.Flush(h.t.Context()))
@@ -97,7 +99,7 @@ func (h *lossHistory) run() {
 	h.checkKept(kept, damaged)
 	for _, s := range h.stores {
 		holds(h.t, s, kept)
-		holdJobs(s, false)
+		s.jobs.Hold(false)
 	}
 	time.Sleep(3 * time.Hour) // for purges and merges
 	for _, s := range h.stores {
@@ -171,7 +173,7 @@ func (h *lossHistory) damageAll() (views []*version.View) {
 	}
 	share := oneOf(h, 0.5, 1, 1)
 	for _, s := range h.stores {
-		holdJobs(s, true)
+		s.jobs.Hold(true)
 		check(h.t, s.Flush(h.t.Context()))
 		synctest.Wait()
 		v := must(s.versions.Acquire())
@@ -226,7 +228,7 @@ func (h *lossHistory) takeTurn(i int, disturbed bool) error {
 			s = openStore(h.t, s.opts)
 			h.stores[i] = s
 		case 2, 3:
-			holdJobs(s, false)
+			s.jobs.Hold(false)
 		}
 	}
 	if h.IntN(3) > 0 {
@@ -238,25 +240,25 @@ func (h *lossHistory) takeTurn(i int, disturbed bool) error {
 		scrubAll(h.t, s)
 	}
 	synctest.Wait()
-	opts := MendOptions{PageBytes: oneOf(h, 4<<10, 1<<20), AcceptLoss: h.IntN(2) == 0, HasLost: func() bool { return h.hasLost }}
+	opts := repair.MendOptions{PageBytes: oneOf(h, 4<<10, 1<<20), AcceptLoss: h.IntN(2) == 0, HasLost: func() bool { return h.hasLost }}
 	for _, other := range h.Perm(3) {
 		if other != i {
-			opts.Peers = append(opts.Peers, peerFunc(func(ctx context.Context, w Want, bytes int) (Page, error) {
+			opts.Peers = append(opts.Peers, peerFunc(func(ctx context.Context, w repair.Want, bytes int) (repair.Page, error) {
 				if calls--; calls < 0 {
-					return Page{}, context.DeadlineExceeded
+					return repair.Page{}, context.DeadlineExceeded
 				}
 				h.hasLost = h.hasLost || w.SkipLost
-				return h.stores[other].Supply(ctx, w, bytes)
+				return h.stores[other].Repair.Supply(ctx, w, bytes)
 			}))
 		}
 	}
 	defer synctest.Wait()
-	return s.Mend(h.t.Context(), opts)
+	return s.Repair.Mend(h.t.Context(), opts)
 }
 
-type peerFunc func(context.Context, Want, int) (Page, error)
+type peerFunc func(context.Context, repair.Want, int) (repair.Page, error)
 
-func (f peerFunc) Supply(ctx context.Context, w Want, bytes int) (Page, error) {
+func (f peerFunc) Supply(ctx context.Context, w repair.Want, bytes int) (repair.Page, error) {
 	return f(ctx, w, bytes)
 }
 
@@ -361,7 +363,7 @@ func TestASalvageGoesOnAfterALostPartOfALongSeries(t *testing.T) {
 				}
 			}
 
-			page := must(s.Supply(t.Context(), Want{End: series.MaxTime, AnyEdit: true, SkipLost: true}, math.MaxInt))
+			page := must(s.Repair.Supply(t.Context(), repair.Want{End: series.MaxTime, AnyEdit: true, SkipLost: true}, math.MaxInt))
 			supplied, decoder := model{}, new(chunk.Decoder)
 			for record, err := range stream.All(page.Records) {
 				check(t, err)
@@ -370,23 +372,23 @@ func TestASalvageGoesOnAfterALostPartOfALongSeries(t *testing.T) {
 			requireReadable("a peer", supplied)
 
 			scrubAll(t, s)
-			check(t, s.Mend(t.Context(), MendOptions{Peers: []Peer{peerFunc(hasLostAll)}, PageBytes: 1 << 20, AcceptLoss: true}))
+			check(t, s.Repair.Mend(t.Context(), repair.MendOptions{Peers: []repair.Peer{peerFunc(hasLostAll)}, PageBytes: 1 << 20, AcceptLoss: true}))
 			requireReadable("the store itself", shownBy(t, s))
 		})
 	}
 }
 
-func hasLostAll(_ context.Context, w Want, _ int) (Page, error) {
+func hasLostAll(_ context.Context, w repair.Want, _ int) (repair.Page, error) {
 	if w.SkipLost {
-		return Page{}, nil
+		return repair.Page{}, nil
 	}
-	return Page{}, ErrCorrupt
+	return repair.Page{}, ErrCorrupt
 }
 
 // storeOfOneLongSeries has a sample a day, all in one segment.
 func storeOfOneLongSeries(t *testing.T, days int64) (*Store, model) {
 	s, m := newStore(t, Options{Version3: never}), model{}
-	holdJobs(s, true)
+	s.jobs.Hold(true)
 	for first := int64(0); first < days; first += days / 20 {
 		samples := noisy(epoch+first*day, day, int(days/20), 0)
 		m.add(numbered(0), samples)
@@ -395,7 +397,7 @@ func storeOfOneLongSeries(t *testing.T, days int64) (*Store, model) {
 	flush(t, s)
 	sealed := must(s.versions.Acquire())
 	defer sealed.Release()
-	l := newLayout(&sealed.Contents, conditions{removals: sealed.Removals(false)})
-	check(t, s.run(l, fileJob{kind: merge, segments: sealed.Segments}))
+	l := compact.NewLayout(&sealed.Contents, compact.Conditions{Removals: sealed.Removals(false)})
+	check(t, s.jobs.Run(l, compact.Job{Kind: compact.Merge, Segments: sealed.Segments}))
 	return s, m
 }

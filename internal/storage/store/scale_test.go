@@ -28,6 +28,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/budget"
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
@@ -115,7 +116,7 @@ func TestMemoryIsBounded(t *testing.T) {
 					peak = max(peak, liveHeap()-base)
 				}
 			}
-			s.jobs.running.Wait()
+			s.jobs.Settle()
 			samples, scanPeak := measureScan(s)
 			t.Logf("%d samples in %d files; the store held %d KiB and the scan %d KiB",
 				samples, s.Stats().Files, peak>>10, scanPeak>>10)
@@ -233,17 +234,15 @@ func TestADayBecomesOneSegmentHoursAfterMidnight(t *testing.T) {
 		if isMerged() {
 			t.Error("the day was merged in the hour of its export")
 		}
-		time.Sleep(5*time.Hour + 2*tickInterval)
+		time.Sleep(5*time.Hour + 2*compact.TickInterval)
 		if !isMerged() {
 			t.Errorf("the day is not in one segment: %+v", s.Stats())
 		}
 		holds(t, s, m)
 
-		time.Sleep(tickInterval)
+		time.Sleep(compact.TickInterval)
 		synctest.Wait()
-		s.jobs.mu.Lock()
-		defer s.jobs.mu.Unlock()
-		if s.jobs.timer != nil || s.versions.Current().MemtableBytes() > 0 || s.Durable() != s.Applied() {
+		if s.jobs.Settle() || s.versions.Current().MemtableBytes() > 0 || s.Durable() != s.Applied() {
 			t.Error("the idle store has a timer, or samples in memory")
 		}
 	})

@@ -13,8 +13,10 @@ import (
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/excerpt"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/read"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
@@ -110,7 +112,7 @@ func (s *scan) open() (err error) {
 		return err
 	}
 	if applied < s.view.Mended {
-		return ErrOutOfStep
+		return repair.ErrOutOfStep
 	}
 	if err := s.view.RefuseForBacklog(); err != nil {
 		return err
@@ -129,7 +131,7 @@ func (s *scan) open() (err error) {
 	}
 	s.span = piece.Range{Start: max(s.req.Start, earliest), End: min(s.req.End, series.MaxTime)}
 	files := s.standIns()
-	s.reader = read.OfViewWith(s.view, files.segments(s.view.Segments, s.span, s.req.Content), s.span, version.ReadAheadBytes)
+	s.reader = read.OfViewWith(s.view, files.SegmentsIn(s.view.Segments, s.span, s.req.Content), s.span, version.ReadAheadBytes)
 	if s.req.Archive != nil {
 		s.reader.Cursors.Archive = s.req.Archive
 	}
@@ -146,7 +148,7 @@ func (s *scan) open() (err error) {
 	if err := s.walk.Seek(s.tableCursors(files), after.Key, s.req.Through); err != nil {
 		return err
 	}
-	if err := files.prepareDense(s.walk); err != nil {
+	if err := files.PrepareDense(s.walk); err != nil {
 		return err
 	}
 	s.from, s.focused, s.finished = s.span.Start, false, false
@@ -161,7 +163,7 @@ func (s *scan) open() (err error) {
 	return nil
 }
 
-func (s *scan) tableCursors(files standIns) []table.Cursor {
+func (s *scan) tableCursors(files excerpt.StandIns) []table.Cursor {
 	var fresh []*table.Fresh
 	for m := range s.view.Memtables {
 		if m.Series.Len() > 0 {
@@ -179,10 +181,10 @@ func (s *scan) tableCursors(files standIns) []table.Cursor {
 	}
 	selection := table.NewSelection(s.filter.Filter, s.listing, piece.WithinSample(&s.req.Request))
 	var unfiltered *table.Selection
-	if files.exact != nil {
+	if files.Exact != nil {
 		unfiltered = table.NewSelection(everything, s.listing, piece.WithinSample(&s.req.Request))
 	}
-	return append(files.tableCursors(numbers, selection, unfiltered), read.TableCursors(nil, fresh, numbers, selection)...)
+	return append(files.TableCursors(numbers, selection, unfiltered), read.TableCursors(nil, fresh, numbers, selection)...)
 }
 
 // Next implements stream.Source. Costly regular expressions run here, without the
@@ -362,4 +364,11 @@ func (s *scan) release() {
 		s.view.Release()
 		s.view, s.reader, s.walk, s.census = nil, nil, nil, read.Census{}
 	}
+}
+
+func (s *Store) isScanned() bool {
+	for range s.scans.Range {
+		return true
+	}
+	return false
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
@@ -67,7 +68,7 @@ func TestASpentDeletionLeavesTheDiskOnceBothPeersHaveIt(t *testing.T) {
 			t.Errorf("while a peer is away, %d are kept", n)
 		}
 		replicated.Store(s.Applied())
-		time.Sleep(2 * tickInterval)
+		time.Sleep(2 * compact.TickInterval)
 		if n := onDisk(); n != 0 {
 			t.Errorf("once it has caught up, %d are kept", n)
 		}

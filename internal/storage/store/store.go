@@ -14,6 +14,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"math"
@@ -27,8 +28,11 @@ import (
 	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/daily"
 	"kestrelgrid.example/sluice/internal/storage/store/budget"
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/excerpt"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
@@ -48,9 +52,9 @@ var (
 	// ErrBusy refuses a deletion for now, while too many earlier ones wait to be sealed or purged.
 	ErrBusy = errors.New("too many deletions wait to be purged")
 	// ErrLostEverywhere means that a mend needs samples which each peer has said that it cannot read either.
-	ErrLostEverywhere = errors.New("no replica can read the samples")
+	ErrLostEverywhere = repair.ErrLostEverywhere
 	// ErrOutOfStep means that the store has yet to apply entries which a request needs, or has applied other edits.
-	ErrOutOfStep = errors.New("it is at another place in the log")
+	ErrOutOfStep = repair.ErrOutOfStep
 )
 
 // Options configure a store. The zero value is usable.
@@ -81,6 +85,9 @@ type Options struct {
 
 // A Store is an open disk. It is safe for concurrent use, but only one goroutine may call Apply.
 type Store struct {
+	// Repair scrubs and mends the store, and supplies its peers' mends.
+	Repair *repair.Repairer
+
 	versions *version.Set
 	opts     Options
 	closed   sync.Once
@@ -88,7 +95,6 @@ type Store struct {
 	applied, lastEdit atomic.Uint64
 	lastAttachment    atomic.Uint64
 	recentEdits       recentEdits
-	dangling          atomic.Pointer[Dangling]
 	cache             numberCache
 	pages             *tree.PageCache
 	matches           *cache.Cache[matchesID, matches]
@@ -98,12 +104,10 @@ type Store struct {
 	spareCores        spareCores
 	scans             sync.Map // the open ones, as keys
 
-	// Locks are taken in this order: applying or scrubbing, and then jobs.mu. A commit may be made under either of the first two.
-	applying  disk.Gate
-	machine   machine // under applying
-	scrubbing disk.Gate
-	scrub     scrub // under scrubbing
-	jobs      scheduler
+	// Locks are taken in this order: applying, the scheduler's, and the set's.
+	applying disk.Gate
+	machine  machine // under applying
+	jobs     *compact.Scheduler
 }
 
 // Open opens a store at its Durable index. It reads only the manifest. A file that is
@@ -111,14 +115,14 @@ type Store struct {
 func Open(dir string, id version.Identity, opts Options) (*Store, error) {
 	opts.FS = cmp.Or(opts.FS, vfs.Default)
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
-	s := &Store{opts: opts, applying: disk.NewGate(), scrubbing: disk.NewGate(), spareCores: newSpareCores()}
+	s := &Store{opts: opts, applying: disk.NewGate(), spareCores: newSpareCores()}
 	s.pages = cache.New[tree.PageID, any](opts.Ledger, pagesShare)
 	s.matches = cache.New[matchesID, matches](opts.Ledger, matchesShare)
 	s.inventories = cache.New[inventoryID, *inventory](opts.Ledger, inventoriesShare)
 	var err error
 	s.versions, err = version.Open(version.Folder{FS: opts.FS, Dir: dir}, id, version.Options{
 		Log: opts.Log, Budget: budget.Budget(cmp.Or(opts.Memory, 256<<20)), Archive: opts.Archive, Version3: opts.Version3, Replicated: opts.Replicated,
-		OnCommit: s.unpinScans, OnDamage: opts.OnDamage, OnExcerptDamage: func() { s.jobs.update(nil) },
+		OnCommit: s.unpinScans, OnDamage: opts.OnDamage, OnExcerptDamage: func() { s.jobs.Review() },
 	})
 	if err != nil {
 		return nil, err
@@ -130,14 +134,22 @@ func Open(dir string, id version.Identity, opts Options) (*Store, error) {
 	s.recentEdits.after = c.State.LastEdit
 	s.machine.changes.anyDay = c.State.Index
 	s.cache.generation = c.GenerationAt(&c.State)
-	subjects := s.loadSubjects()
+	subjects := excerpt.LoadSubjects(s.opts.DailyJobs, s.opts.Log)
 	s.versions.Publish(func(v *version.View) { v.Subjects = subjects })
-	s.jobs.init(s)
-	s.jobs.update(func() {
-		if len(c.Segments) > 0 {
-			s.jobs.armTimerLocked()
-		}
+	s.jobs = compact.New(s.versions, compact.Host{
+		Applied: s.Applied, IsScanned: s.isScanned, HasSpareMemory: s.hasSpareMemory, OnDurable: opts.OnDurable, Tick: s.tick,
+		BeforeSeal: func(f *version.Frozen, rest func() error) error {
+			return s.sealed.cover(f, s.versions.Budget.Newest(), rest)
+		},
 	})
+	s.Repair = repair.New(s.versions, s.jobs, repair.Host{
+		Applied: s.Applied, LastEdit: s.LastEdit, Begun: s.machine.begun.Load, Flush: s.Flush,
+		PauseApply: s.enter, ResumeApply: s.applying.Unlock, OnMend: s.machine.changes.noteMend,
+		OnLostKeys: func(lost version.NumberSet) { s.cache.drop(s.versions.Current().Generation(), lost) },
+	})
+	if s.jobs.Review(); len(c.Segments) > 0 {
+		s.jobs.ArmTimer()
+	}
 	if opts.KeepWarm {
 		s.warmer.start(s)
 	}
@@ -148,7 +160,7 @@ func Open(dir string, id version.Identity, opts Options) (*Store, error) {
 func (s *Store) Close() (err error) {
 	s.closed.Do(func() {
 		s.versions.Stop()
-		s.jobs.stop()
+		s.jobs.Stop()
 		s.warmer.wait()
 		s.applying.Lock()
 		defer s.applying.Unlock()
@@ -233,3 +245,12 @@ type (
 	// Losses are the times that an operator has given up damaged samples.
 	Losses = version.Losses
 )
+
+// Supply implements Peer, so that a store in the same process can serve another's mend.
+func (s *Store) Supply(ctx context.Context, w repair.Want, bytes int) (repair.Page, error) {
+	return s.Repair.Supply(ctx, w, bytes)
+}
+
+// Mended returns the last entry whose effects a mend may have brought from a peer that was ahead. Until the
+// store has applied it, its samples are those of no single place in the log, and it answers no scan.
+func (s *Store) Mended() uint64 { return s.versions.Current().Mended }

@@ -7,14 +7,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/storage/store/compact"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
-// StubScanBytes returns what a scan of all time holds beyond ScanBytes, since stubs are not held to maxSegments.
+// StubScanBytes returns what a scan of all time holds beyond ScanBytes, since stubs are not held to MaxSegments.
 func (s *Store) StubScanBytes() int64 {
 	const readerBytes = 256
-	return int64(max(len(s.versions.Current().Segments)-maxSegments, 0)) * (segment.IdleCursorBytes + readerBytes)
+	return int64(max(len(s.versions.Current().Segments)-compact.MaxSegments, 0)) * (segment.IdleCursorBytes + readerBytes)
 }
 
 // Archived describes a store's stubs.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/storage/store/stub"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
@@ -12,12 +13,12 @@ import (
 var ErrTooManyStubs = errors.New("the node has as many archived days as its memory and its limit of open files allow")
 
 // CheckRoomFor fails with ErrTooManyStubs if the day would need a further stub, and the store may have no more.
-func (s *Store) CheckRoomFor(day ArchivedDay) error {
+func (s *Store) CheckRoomFor(day stub.ArchivedDay) error {
 	segments, most := s.versions.Current().Segments, s.versions.Budget.Stubs()
 	if day.Source == "" || len(segments) < most {
 		return nil
 	}
-	if stubs := version.Where(segments, (*version.SegmentFile).IsStub); len(stubs) >= most && !slices.ContainsFunc(stubs, day.overlaps) {
+	if stubs := version.Where(segments, (*version.SegmentFile).IsStub); len(stubs) >= most && !slices.ContainsFunc(stubs, day.Overlaps) {
 		return fmt.Errorf("%w: %d", ErrTooManyStubs, most)
 	}
 	return nil

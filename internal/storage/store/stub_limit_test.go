@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/stub"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
 
@@ -35,6 +36,6 @@ func TestAStoreTakesNoMoreStubsThanItsMemoryBears(t *testing.T) {
 	if err := s.CheckRoomFor(further.ArchivedDay); !errors.Is(err, ErrTooManyStubs) {
 		t.Errorf("a further day may leave the disk: %v", err)
 	}
-	check(t, s.Archive(t.Context(), ArchivedDay{Start: first.Start}, DayFiles{}))
+	check(t, s.Archive(t.Context(), stub.ArchivedDay{Start: first.Start}, stub.DayFiles{}))
 	check(t, s.CheckRoomFor(further.ArchivedDay))
 }

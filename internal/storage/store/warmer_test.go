@@ -42,7 +42,7 @@ func TestAWarmStoreKnowsEverySeriesButTheDropped(t *testing.T) {
 		saveMinute(t, s, m, 0, meters-50, epoch)
 		flush(t, s)
 		saveMinute(t, s, m, meters-50, meters, epoch)
-		s.jobs.update(func() { s.versions.Current().Tables[0].Busy = true }) // so it keeps the series that is dropped
+		s.jobs.Update(func() { s.versions.Current().Tables[0].Busy = true }) // so it keeps the series that is dropped
 		must(apply(s, deletion(s, meter(meters), math.MinInt64, math.MaxInt64)))
 		check(t, sweep(s))
 

@@ -220,7 +220,7 @@ func TestARepeatOfASealedSampleTakesOneReadAndNoRoom(t *testing.T) {
 				saveMinute(t, s, m, 0, count, epoch+i*minute)
 			}
 			flush(t, s)
-			defer s.jobs.unclaim(must(s.jobs.claimAll(t.Context())), true)
+			defer s.jobs.Release(must(s.jobs.ClaimAll(t.Context())), true)
 			if hindrance != "" {
 				must(apply(s, deletion(s, hindrance, epoch, epoch+day)))
 				check(t, s.Flush(t.Context()))

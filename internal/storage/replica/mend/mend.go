@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
 
 // Config is what a Mender needs.
@@ -28,12 +29,12 @@ type Config struct {
 	PageBytes int
 
 	// Sources returns the stores that one attempt asks.
-	Sources func() []store.Peer
+	Sources func() []repair.Peer
 	// Guests returns the stores of nodes without a seat, which are asked for what the Sources lack.
-	Guests func(context.Context) []store.Peer
+	Guests func(context.Context) []repair.Peer
 	// Guard runs an attempt, and may cancel it.
 	Guard func(attempt func(context.Context) error) error
-	// HasLost is that of store.MendOptions.
+	// HasLost is that of repair.MendOptions.
 	HasLost func() bool
 	// OnAttempt is called with the result of each. After store.ErrOutOfStep, only a refill can mend the store.
 	OnAttempt func(error)
@@ -115,7 +116,7 @@ func (m *Mender) RefuseUnread(item int, err error) error {
 		return wire.RefuseItem(item, fmt.Sprintf("the write cannot be compared with the saved samples: %v", err))
 	}
 	const format = "the write repeats or spans samples that are damaged, and that %s; see `sluice status`: %v"
-	switch _, isLost := errors.AsType[*store.LossError](failure); {
+	switch _, isLost := errors.AsType[*repair.LossError](failure); {
 	case isLost:
 		return wire.RefuseItem(item, fmt.Sprintf(format, "no peer can supply", err))
 	case errors.Is(failure, store.ErrFull):
@@ -142,19 +143,19 @@ func (m *Mender) attempt(ctx context.Context) error {
 
 func (m *Mender) mendAll(ctx context.Context) error {
 	damaged := m.cfg.Store.Load()
-	memory, err := m.cfg.Ledger.Await(ctx, flow.Background, damaged.MendBytes()+2*int64(m.cfg.PageBytes))
+	memory, err := m.cfg.Ledger.Await(ctx, flow.Background, damaged.Repair.MendBytes()+2*int64(m.cfg.PageBytes))
 	if err != nil {
 		return err
 	}
 	defer memory.Release()
-	opts := store.MendOptions{Peers: m.cfg.Sources(), PageBytes: m.cfg.PageBytes, HasLost: m.cfg.HasLost}
-	err = damaged.Mend(ctx, opts)
-	if _, isLacking := errors.AsType[*store.LossError](err); !isLacking {
+	opts := repair.MendOptions{Peers: m.cfg.Sources(), PageBytes: m.cfg.PageBytes, HasLost: m.cfg.HasLost}
+	err = damaged.Repair.Mend(ctx, opts)
+	if _, isLacking := errors.AsType[*repair.LossError](err); !isLacking {
 		return err
 	}
 	// Only the peers' answers say what a failure means: a guest that is out of step has no store to copy.
 	guests := m.cfg.Guests(ctx)
-	if opts.Peers = append(opts.Peers, guests...); len(guests) > 0 && damaged.Mend(ctx, opts) == nil {
+	if opts.Peers = append(opts.Peers, guests...); len(guests) > 0 && damaged.Repair.Mend(ctx, opts) == nil {
 		return nil
 	}
 	return err

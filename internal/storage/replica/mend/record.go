@@ -19,12 +19,12 @@ type record struct {
 func (r *record) recall() {
 	r.saved = datadir.ReadNote[[]tree.Extent](r.store.Dir, datadir.DamageNote)
 	for _, extent := range r.saved {
-		r.store.Load().Suspect(extent, "it was damaged before the restart")
+		r.store.Load().Repair.Suspect(extent, "it was damaged before the restart")
 	}
 }
 
 func (r *record) save() error {
-	damaged := r.store.Load().ScrubProgress().Damaged
+	damaged := r.store.Load().Repair.ScrubProgress().Damaged
 	if slices.Equal(damaged, r.saved) && !r.hasFailed {
 		return nil
 	}

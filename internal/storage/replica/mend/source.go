@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/replica/peer"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
 
 // SupplyTimeout bounds a call for one page of a damaged range.
@@ -29,10 +30,10 @@ type Source struct {
 	CommitOf func(ctx context.Context, slot int) (uint64, error)
 }
 
-// Supply implements store.Peer.
-func (s Source) Supply(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
+// Supply implements repair.Peer.
+func (s Source) Supply(ctx context.Context, w repair.Want, bytes int) (repair.Page, error) {
 	if err := s.Peers.Check(s.Slot); err != nil {
-		return store.Page{}, s.Named(err)
+		return repair.Page{}, s.Named(err)
 	}
 	page, err := s.fetch(ctx, w, bytes)
 	return page, s.Named(err)
@@ -46,28 +47,28 @@ func (s Source) Named(err error) error {
 	return err
 }
 
-func (s Source) fetch(ctx context.Context, w store.Want, bytes int) (page store.Page, _ error) {
+func (s Source) fetch(ctx context.Context, w repair.Want, bytes int) (page repair.Page, _ error) {
 	defer func() { s.Fetched.Add(int64(len(page.Records))) }()
 	req := request{Damage: w, AfterKey: w.After.Key, AfterTime: w.After.Time, Bytes: bytes, Losses: s.Losses}
 	reply, err := peer.Ask(ctx, s.Peers, s.Slot, wire.Supply, req, SupplyTimeout)
 	if err != nil && fault.From(err).Damaged {
-		return store.Page{}, peerDamage{err}
+		return repair.Page{}, peerDamage{err}
 	}
 	if err != nil {
-		return store.Page{}, err
+		return repair.Page{}, err
 	}
 	if first, records, err := stream.Cut(reply); err == nil && first.Kind() == stream.Edit {
-		return store.Page{Records: records, Reach: first.EditIndex()}, nil
+		return repair.Page{Records: records, Reach: first.EditIndex()}, nil
 	}
 	if string(reply) == outOfStepReply {
-		return store.Page{}, store.ErrOutOfStep
+		return repair.Page{}, store.ErrOutOfStep
 	}
 	if !w.AnyEdit {
-		return store.Page{Records: reply}, nil
+		return repair.Page{Records: reply}, nil
 	}
 	// A peer that has ignored AnyEdit does not say how far it had applied. That is no further than it has committed by now.
 	commit, err := s.CommitOf(ctx, s.Slot)
-	return store.Page{Records: reply, Reach: commit}, err
+	return repair.Page{Records: reply, Reach: commit}, err
 }
 
 // peerDamage is the answer of a peer that cannot read the samples either, as the asking store sees it.

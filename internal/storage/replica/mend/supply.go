@@ -10,12 +10,13 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
 
 // A request asks for a page of what a damaged file has lost. The reply is outOfStepReply, or the page's
 // records. If the request has AnyEdit, they follow an Edit record with the page's Reach.
 type request struct {
-	Damage    store.Want
+	Damage    repair.Want
 	AfterKey  []byte
 	AfterTime int64
 	Bytes     int

@@ -79,7 +79,7 @@ func (l *Lender) Answer(ctx context.Context, from int, encoded []byte) ([]byte, 
 
 func (l *Lender) lend(ctx context.Context, to int, req request) error {
 	source := l.Store.Load()
-	source.Suspect(req.Damaged, "a peer's copy of it did not match its checksum")
+	source.Repair.Suspect(req.Damaged, "a peer's copy of it did not match its checksum")
 	switch {
 	case l.HasLostLog(): // an override may be about to give up what its store holds
 		return errors.New("this replica has lost its log")

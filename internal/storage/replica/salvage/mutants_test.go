@@ -16,12 +16,12 @@ func TestSalvageCatchesMutants(t *testing.T) {
 	// Each is a test, a file, and pairs of its text and what replaces it.
 	for name, m := range map[string][]string{
 		"samples go before the log is applied": {"TestASalvageSavesNoValueThatWasRefused", "salvage.go",
-			"return s.mendWhatCanBe(ctx, store.MendOptions{})", "return s.mendWhatCanBe(ctx, store.MendOptions{AcceptLoss: true})"},
+			"return s.mendWhatCanBe(ctx, repair.MendOptions{})", "return s.mendWhatCanBe(ctx, repair.MendOptions{AcceptLoss: true})"},
 		"a series is dropped from a write as a whole": {"TestASalvageSavesNoValueThatWasRefused", "../../store/verdict/case.go",
 			"c.keep(all.Slice(i, i+1)); compare()", "c.keep(all); compare()"},
 		"no peer is asked first": {"TestASalvageLosesNothingThatAPeerCanSupply", "salvage.go",
 			"DamagedFiles == s.unmendable", "DamagedFiles >= 0"},
-		"a loss of keys ends the log's writes": {"TestASalvageOfLostKeysKeepsTheNewSeriesOfItsLog", "../../store/mend_table.go",
+		"a loss of keys ends the log's writes": {"TestASalvageOfLostKeysKeepsTheNewSeriesOfItsLog", "../../store/repair/table.go",
 			"; c.KeyBreaks++", ""},
 		"version 5 leaves numbers in doubt": {"TestASalvageOfLostKeysKeepsTheNewSeriesOfItsLog", "tail.go",
 			"t.judgedFrom > 0 &&", "false &&"},

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
 
 // An attempt is what the peers of one mend share.
@@ -21,7 +22,7 @@ type awayError struct{ error }
 
 // A frozenPeer is a store that will never catch up. So what it is too far behind to supply, it lacks.
 type frozenPeer struct {
-	store.Peer
+	repair.Peer
 	*attempt
 }
 
@@ -34,8 +35,8 @@ func (lackingError) Is(target error) bool {
 	return target == store.ErrOutOfStep || target == store.ErrCorrupt
 }
 
-// Supply implements store.Peer.
-func (p frozenPeer) Supply(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
+// Supply implements repair.Peer.
+func (p frozenPeer) Supply(ctx context.Context, w repair.Want, bytes int) (repair.Page, error) {
 	page, err := p.ask(ctx, w, bytes)
 	if w.SkipLost && errors.Is(err, store.ErrOutOfStep) && !p.hadLosses {
 		w.Durable, w.AnyEdit = 0, false // at the same edit, it has no sample that is wrong
@@ -45,18 +46,18 @@ func (p frozenPeer) Supply(ctx context.Context, w store.Want, bytes int) (store.
 	case !errors.Is(err, store.ErrOutOfStep):
 		return page, err
 	case w.SkipLost:
-		return store.Page{}, nil
+		return repair.Page{}, nil
 	default:
-		return store.Page{}, lackingError{}
+		return repair.Page{}, lackingError{}
 	}
 }
 
-func (p frozenPeer) ask(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
+func (p frozenPeer) ask(ctx context.Context, w repair.Want, bytes int) (repair.Page, error) {
 	page, err := p.Peer.Supply(ctx, w, bytes)
 	isChecked := w.Durable == 0 && w.AnyEdit // against the file's own sums
 	switch {
 	case err == nil && !isChecked && page.Reach > p.committed: // it shows entries that are given up
-		return store.Page{}, store.ErrOutOfStep
+		return repair.Page{}, store.ErrOutOfStep
 	case err != nil && !errors.Is(err, store.ErrOutOfStep) && !errors.Is(err, store.ErrCorrupt):
 		p.away = &awayError{err}
 	}

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
 
 // Config is what a salvage needs.
@@ -22,7 +23,7 @@ type Config struct {
 	// Store must be changed by nothing else: no applier or mender may run.
 	Store *store.Store
 	// Peers are the stores of the same history that are not given up. There may be none. They must not go on meanwhile.
-	Peers []store.Peer
+	Peers []repair.Peer
 	// Read returns a batch of the log's entries from first to last, or none if the log has lost the first.
 	Read func(ctx context.Context, first, last uint64) ([]raft.Entry, error)
 	// Through is the log's last entry, which is not read. It records the loss, as of the time At in milliseconds.
@@ -43,7 +44,7 @@ type Config struct {
 // Run returns nil once the store is durable through the last entry, and knows of no damage. It fails if a peer does not
 // answer or the disk is full. After that, or a crash at any point, Run goes on from where it was.
 func Run(ctx context.Context, cfg Config) error {
-	memory, err := cfg.Ledger.Await(ctx, flow.Background, cfg.Store.MendBytes()+3*int64(cfg.PageBytes))
+	memory, err := cfg.Ledger.Await(ctx, flow.Background, cfg.Store.Repair.MendBytes()+3*int64(cfg.PageBytes))
 	if err != nil {
 		return err
 	}
@@ -61,7 +62,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := s.Store.Flush(ctx); err != nil {
 		return err
 	}
-	return s.mend(ctx, store.MendOptions{AcceptLoss: true, GiveUpKeys: true})
+	return s.mend(ctx, repair.MendOptions{AcceptLoss: true, GiveUpKeys: true})
 }
 
 type seed struct {
@@ -79,11 +80,11 @@ func (s *seed) finishLog(ctx context.Context) error {
 	if err := s.visitTail(ctx, func(e raft.Entry, _ bool) error { return s.tail.note(e) }); err != nil {
 		return err
 	}
-	undo := func() error { return s.Store.UndoMendsAhead(ctx, s.Committed) }
+	undo := func() error { return s.Store.Repair.UndoMendsAhead(ctx, s.Committed) }
 	if err := s.overcomeDamage(ctx, undo, undo); err != nil {
 		return err
 	}
-	if err := s.mendWhatCanBe(ctx, store.MendOptions{}); err != nil {
+	if err := s.mendWhatCanBe(ctx, repair.MendOptions{}); err != nil {
 		return err
 	}
 	if err := s.visitTail(ctx, func(e raft.Entry, isLost bool) error { return s.apply(ctx, e, isLost) }); err != nil {
@@ -146,7 +147,7 @@ func (s *seed) overcomeDamage(ctx context.Context, step, lossy func() error) err
 }
 
 func (s *seed) giveUpKeys(ctx context.Context) error {
-	return s.mendWhatCanBe(ctx, store.MendOptions{GiveUpKeys: true})
+	return s.mendWhatCanBe(ctx, repair.MendOptions{GiveUpKeys: true})
 }
 
 // giveUpSamples is needed before the log's end if more deletions wait for the damaged segments than the store can hold.
@@ -154,7 +155,7 @@ func (s *seed) giveUpSamples(ctx context.Context) error {
 	if err := s.giveUpUncertainWrites(ctx); err != nil {
 		return err
 	}
-	return s.mend(ctx, store.MendOptions{AcceptLoss: true, GiveUpKeys: true})
+	return s.mend(ctx, repair.MendOptions{AcceptLoss: true, GiveUpKeys: true})
 }
 
 // giveUpUncertainWrites comes before a loss of samples. It ends the log's writes if some are from before version 5,
@@ -177,11 +178,11 @@ func (s *seed) mendNewDamage(ctx context.Context) error {
 	if s.Store.Stats().DamagedFiles == s.unmendable {
 		return nil
 	}
-	return s.mendWhatCanBe(ctx, store.MendOptions{})
+	return s.mendWhatCanBe(ctx, repair.MendOptions{})
 }
 
 // mendWhatCanBe does not fail for what the peers lack.
-func (s *seed) mendWhatCanBe(ctx context.Context, opts store.MendOptions) error {
+func (s *seed) mendWhatCanBe(ctx context.Context, opts repair.MendOptions) error {
 	err := s.mend(ctx, opts)
 	if _, isAway := errors.AsType[*awayError](err); isAway || errors.Is(err, store.ErrFull) || ctx.Err() != nil {
 		return err
@@ -189,7 +190,7 @@ func (s *seed) mendWhatCanBe(ctx context.Context, opts store.MendOptions) error 
 	return nil
 }
 
-func (s *seed) mend(ctx context.Context, opts store.MendOptions) error {
+func (s *seed) mend(ctx context.Context, opts repair.MendOptions) error {
 	losses := s.Store.Losses().Count
 	if s.Store.Applied() >= s.Through {
 		losses--
@@ -199,7 +200,7 @@ func (s *seed) mend(ctx context.Context, opts store.MendOptions) error {
 		opts.Peers = append(opts.Peers, frozenPeer{peer, all})
 	}
 	opts.PageBytes, opts.HasLost = s.PageBytes, func() bool { return all.hadLosses }
-	err := s.Store.Mend(ctx, opts)
+	err := s.Store.Repair.Mend(ctx, opts)
 	s.unmendable = s.Store.Stats().DamagedFiles
 	if err != nil && all.away != nil {
 		return all.away

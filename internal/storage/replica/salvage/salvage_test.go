@@ -29,6 +29,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
 
 var seeds = flag.Uint64("seeds", long.Count[uint64](150, 20), "how many random salvages to run")
@@ -115,7 +116,7 @@ func (r *replica) damage(name string, share float64, bytes int) {
 
 func (r *replica) scrub() {
 	for finished := false; !finished; {
-		finished = must(r.Scrub(context.Background(), 1<<20))
+		finished = must(r.Repair.Scrub(context.Background(), 1<<20))
 	}
 }
 
@@ -201,7 +202,7 @@ func (s *shard) withoutFirstChunk() *replica {
 	return r
 }
 
-func (s *shard) config(seed *replica, peers ...store.Peer) Config {
+func (s *shard) config(seed *replica, peers ...repair.Peer) Config {
 	return Config{
 		Store: seed.Store, Peers: peers, Through: s.last() + 1, At: 1234,
 		Ledger: flow.NewStorageLedger(1 << 30), Log: slog.New(slog.DiscardHandler), PageBytes: 2 << 10,
@@ -285,8 +286,8 @@ func TestASalvageTakesWhatAnOldPeerHasOfALostSegment(t *testing.T) {
 
 type awayPeer struct{}
 
-func (awayPeer) Supply(context.Context, store.Want, int) (store.Page, error) {
-	return store.Page{}, context.DeadlineExceeded
+func (awayPeer) Supply(context.Context, repair.Want, int) (repair.Page, error) {
+	return repair.Page{}, context.DeadlineExceeded
 }
 
 func TestASalvageDropsNothingWhileAPeerIsAway(t *testing.T) {
@@ -311,7 +312,7 @@ func TestASalvageShowsNoEntryBeyondItsLog(t *testing.T) {
 				s.write(values{at(0, minute): 666}, true)
 				seed, ahead := s.withoutFirstChunk(), s.replicaAt(2)
 				seed.scrub()
-				check(seed.Mend(s.t.Context(), store.MendOptions{Peers: []store.Peer{ahead}, PageBytes: 1 << 20}))
+				check(seed.Repair.Mend(s.t.Context(), repair.MendOptions{Peers: []repair.Peer{ahead}, PageBytes: 1 << 20}))
 				s.log = append(s.log[:1], tail...)
 				cfg := s.config(seed, ahead)
 				cfg.Committed = 1
@@ -402,7 +403,7 @@ func (s *shard) salvageAtRandom(random *rand.Rand) {
 		}
 		return r
 	}
-	seed, peers := damaged(), []store.Peer{damaged(), damaged()}[:random.IntN(3)]
+	seed, peers := damaged(), []repair.Peer{damaged(), damaged()}[:random.IntN(3)]
 	for range random.IntN(4) {
 		seed = s.crashInASalvage(seed, peers, random)
 	}
@@ -414,7 +415,7 @@ func (s *shard) salvageAtRandom(random *rand.Rand) {
 }
 
 // crashInASalvage returns the seed as it is after a power cut at one of the syncs, or at the end.
-func (s *shard) crashInASalvage(seed *replica, peers []store.Peer, random *rand.Rand) *replica {
+func (s *shard) crashInASalvage(seed *replica, peers []repair.Peer, random *rand.Rand) *replica {
 	var (
 		mu      sync.Mutex
 		remains *vfs.MemFS

@@ -9,8 +9,8 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
-	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
 
 // accept logs samples for free times as a leader of version 5 does.
@@ -195,7 +195,7 @@ func (s *shard) salvageAfterAMendAhead(meanwhile func(*replica)) (got, all value
 	s.write(values{at(0, minute): 666}, true)
 	seed, ahead := s.withoutFirstChunk(), s.replicaAt(2)
 	seed.scrub()
-	check(seed.Mend(s.t.Context(), store.MendOptions{Peers: []store.Peer{ahead}, PageBytes: 1 << 20}))
+	check(seed.Repair.Mend(s.t.Context(), repair.MendOptions{Peers: []repair.Peer{ahead}, PageBytes: 1 << 20}))
 	seed, s.log = s.restart(seed), s.log[:1]
 	meanwhile(seed)
 	cfg := s.config(seed)
@@ -241,7 +241,7 @@ func TestRandomUndoneMendsShowNoWrongValue(t *testing.T) {
 					names := seed.files(".samples")
 					seed.damage(names[random.IntN(len(names))], random.Float64()*random.Float64()*random.Float64(), 1)
 					seed.scrub()
-					check(seed.Mend(s.t.Context(), store.MendOptions{Peers: []store.Peer{s.replicaAt(reach)}, PageBytes: 1 << 10}))
+					check(seed.Repair.Mend(s.t.Context(), repair.MendOptions{Peers: []repair.Peer{s.replicaAt(reach)}, PageBytes: 1 << 10}))
 				}
 				s.log = s.log[:last]
 				for range random.IntN(3) {

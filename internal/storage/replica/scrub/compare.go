@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/peer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
 
 // Checksums show that a file is as it was written, but not that it was written right. So the scrub
@@ -36,7 +37,7 @@ const (
 	maxTallyRest = time.Hour
 )
 
-// TallyCall takes a tallyRequest, and returns a store.Tally.
+// TallyCall takes a tallyRequest, and returns a repair.Tally.
 const TallyCall = "shard.tally"
 
 const tallyTimeout = 30 * time.Second
@@ -55,23 +56,23 @@ type Comparer struct {
 	CountLosses func() uint64
 
 	// differences holds, for each peer, where its samples were found not to be this replica's.
-	differences [raft.Size]atomic.Pointer[store.Slice]
+	differences [raft.Size]atomic.Pointer[repair.Slice]
 }
 
 var errEdited = errors.New("an edit came during the comparison")
 
-// A tallyRequest asks for the store.Tally of a slice, as of the entry Applied or a later one.
+// A tallyRequest asks for the repair.Tally of a slice, as of the entry Applied or a later one.
 type tallyRequest struct {
-	Slice   store.Slice
+	Slice   repair.Slice
 	Applied uint64
 }
 
 // A comparison is one pass over all slices.
 type comparison struct {
 	// Slice is the next, or nil at the start.
-	Slice *store.Slice `json:",omitzero"`
+	Slice *repair.Slice `json:",omitzero"`
 	// Differences are those that this pass has found, and Doubts says with which peers it could not compare all.
-	Differences [raft.Size]*store.Slice
+	Differences [raft.Size]*repair.Slice
 	Doubts      [raft.Size]bool
 	// Silent peers have let a call time out. Waiting for them at each slice would hold up the rest.
 	Silent [raft.Size]bool
@@ -82,11 +83,11 @@ type comparison struct {
 
 // withoutKeys widens the slices to all series. A key in a file would stay on the disk after its series was deleted.
 func (c comparison) withoutKeys() comparison {
-	widen := func(s *store.Slice) *store.Slice {
+	widen := func(s *repair.Slice) *repair.Slice {
 		if s == nil {
 			return nil
 		}
-		return &store.Slice{Start: s.Start, End: s.End}
+		return &repair.Slice{Start: s.Start, End: s.End}
 	}
 	c.Slice = widen(c.Slice)
 	for slot, found := range c.Differences {
@@ -119,14 +120,14 @@ func (c *Comparer) Run(ctx context.Context) {
 // compareSome compares the pass's next slices, and reports whether those were the last.
 func (c *Comparer) compareSome(ctx context.Context, source *store.Store, pass *comparison) (finished bool) {
 	if pass.Slice == nil {
-		pass.Slice = new(source.FirstSlice())
+		pass.Slice = new(source.Repair.FirstSlice())
 	}
 	for range StepSlices {
 		slice := *pass.Slice
 		for _, slot := range raft.Peers(c.Store.Identity.Replica) {
 			c.compareWith(ctx, slot, source, &slice, pass)
 		}
-		next, found := source.NextSlice(slice)
+		next, found := source.Repair.NextSlice(slice)
 		if !found {
 			c.endComparison(pass)
 			return true
@@ -140,7 +141,7 @@ func (c *Comparer) compareSome(ctx context.Context, source *store.Store, pass *c
 }
 
 // compareWith may shorten the slice.
-func (c *Comparer) compareWith(ctx context.Context, slot int, source *store.Store, slice *store.Slice, pass *comparison) {
+func (c *Comparer) compareWith(ctx context.Context, slot int, source *store.Store, slice *repair.Slice, pass *comparison) {
 	if pass.Differences[slot] != nil || pass.Silent[slot] {
 		return
 	}
@@ -167,7 +168,7 @@ func (c *Comparer) endComparison(pass *comparison) {
 	}
 }
 
-func (c *Comparer) compare(ctx context.Context, slot int, source *store.Store, slice *store.Slice, busy *time.Duration) (same bool, _ error) {
+func (c *Comparer) compare(ctx context.Context, slot int, source *store.Store, slice *repair.Slice, busy *time.Duration) (same bool, _ error) {
 	if err := c.Peers.Check(slot); err != nil {
 		return false, err
 	}
@@ -178,7 +179,7 @@ func (c *Comparer) compare(ctx context.Context, slot int, source *store.Store, s
 	if err != nil {
 		return false, err
 	}
-	var theirs store.Tally
+	var theirs repair.Tally
 	reply, err := peer.Ask(ctx, c.Peers, slot, TallyCall, tallyRequest{*slice, before.Reach}, tallyTimeout)
 	if err == nil {
 		err = json.Unmarshal(reply, &theirs)
@@ -199,20 +200,20 @@ func (c *Comparer) compare(ctx context.Context, slot int, source *store.Store, s
 
 // tally is Store.Tally as of the entry applied or a later one. A replica that is not ready has nothing to compare:
 // a tally counts unreadable chunks too, and a peer may have given those up already.
-func (c *Comparer) tally(ctx context.Context, slice *store.Slice, applied uint64, maxPieces int) (store.Tally, error) {
+func (c *Comparer) tally(ctx context.Context, slice *repair.Slice, applied uint64, maxPieces int) (repair.Tally, error) {
 	if err := c.CheckReady(); err != nil {
-		return store.Tally{}, err
+		return repair.Tally{}, err
 	}
 	source := c.StoreAt(ctx, applied)
 	if source.Applied() < applied {
-		return store.Tally{}, store.ErrOutOfStep
+		return repair.Tally{}, store.ErrOutOfStep
 	}
 	memory, err := c.Ledger.Await(ctx, flow.Background, store.ScanBytes)
 	if err != nil {
-		return store.Tally{}, err
+		return repair.Tally{}, err
 	}
 	defer memory.Release()
-	return source.Tally(ctx, slice, maxPieces)
+	return source.Repair.Tally(ctx, slice, maxPieces)
 }
 
 // Answer answers TallyCall.

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
 
 // Every Step, the scrub checks stepBytes of the files. It begins or resumes a pass at each
@@ -28,7 +29,7 @@ const filesNote, compareNote = datadir.ScrubNote, datadir.CompareNote
 // A filePass checks all files against their checksums.
 type filePass struct {
 	Steps int
-	Files store.ScrubProgress
+	Files repair.ScrubProgress
 }
 
 // Files goes over the files of a store again and again. The store reports the damage that it meets.
@@ -52,14 +53,14 @@ func (f *Files) Hurry() { flow.Signal(f.hurried) }
 func (f *Files) Run(ctx context.Context) {
 	source := f.store.Load()
 	pass := datadir.ReadNote[filePass](f.store.Dir, filesNote)
-	source.ResumeScrub(pass.Files)
+	source.Repair.ResumeScrub(pass.Files)
 	pass.Files.Damaged = nil
 	for pause := Step; f.rest(ctx, pause); {
 		if current := f.store.Load(); current != source { // after a refill
 			source, pass = current, filePass{}
 		}
 		done := f.watch()
-		finished, err := source.Scrub(ctx, stepBytes)
+		finished, err := source.Repair.Scrub(ctx, stepBytes)
 		done()
 		began := pass.Steps > 0
 		pause, pass.Steps = Step, pass.Steps+1
@@ -75,7 +76,7 @@ func (f *Files) Run(ctx context.Context) {
 			pass = filePass{}
 		}
 		if began || !finished { // a small store is done in one step, and has nothing to remember
-			pass.Files.Position = source.ScrubProgress().Position // package mend records the damage
+			pass.Files.Position = source.Repair.ScrubProgress().Position // package mend records the damage
 			f.store.Dir.JotNote(filesNote, &pass)
 		}
 	}
@@ -95,7 +96,7 @@ func (f *Files) rest(ctx context.Context, pause time.Duration) bool {
 			return true
 		}
 		done := f.watch()
-		f.store.Load().Peek()
+		f.store.Load().Repair.Peek()
 		done()
 	}
 }

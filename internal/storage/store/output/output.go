@@ -223,3 +223,19 @@ func (w *SegmentWriter) copySeries(row table.Row, r *read.Reader, span piece.Ran
 		from = p.MaxTime + 1
 	}
 }
+
+// Paced calls pause between the rows of a table that is being written.
+func Paced(rows read.RowSource, pause func() error) read.RowSource {
+	return func(add func(table.Row) error) error {
+		unpaused := 0
+		return rows(func(row table.Row) error {
+			if unpaused += len(row.Key) + segment.RowBytes; unpaused > version.PauseBytes {
+				unpaused = 0
+				if err := pause(); err != nil {
+					return err
+				}
+			}
+			return add(row)
+		})
+	}
+}

@@ -1,0 +1,109 @@
+package compact
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/storage/store/output"
+	"kestrelgrid.example/sluice/internal/storage/store/read"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
+)
+
+// nextSeal returns the frozen memtables that the next seal takes. Each deletion freezes one,
+// so those go with the one before them, and a burst of deletions makes few files.
+func nextSeal(waiting []*version.Frozen) []*version.Frozen {
+	n := 1
+	// A series that was dropped may come back under another number, which must be in another table.
+	for n < len(waiting) && waiting[n].Removes && waiting[n-1].Dropped.Bitmap == nil && !waiting[n-1].IsCostly() {
+		n++
+	}
+	return waiting[:n]
+}
+
+// leisureOf returns how long f's seal, and the merges that follow, may take. They must
+// keep up with a burst, and free the disk at once after an edit.
+func leisureOf(f *version.Frozen) time.Duration {
+	filled := time.Since(f.Changed)
+	if f.Removes || f.Replacements.LastReplacement > 0 || filled < time.Minute {
+		return 0
+	}
+	return min(filled/2, maxLeisure)
+}
+
+// seal writes some frozen memtables to new files, and makes their last command the durable one.
+func (q *Scheduler) seal(c *version.Contents, batch []*version.Frozen) error {
+	var (
+		fresh      []*table.Fresh
+		tombstones []*version.Tombstone
+		days       version.DayCounts
+		replacing  version.Replacements
+	)
+	for _, f := range batch {
+		fresh, replacing = append(fresh, f.Series), replacing.With(f.Replacements)
+		days.AddAll(&f.Days)
+		if f.Tombstone != nil {
+			tombstones = append(tombstones, f.Tombstone)
+		}
+	}
+	last := batch[len(batch)-1]
+	q.leisureEnds.Store(new(time.Now().Add(leisureOf(last))))
+	pace := q.NewThrottle(Seal)
+	deleted := last.End.Index
+	if last.IsCostly() {
+		deleted = last.Tombstone.Index - 1
+	}
+	r := read.New(nil, version.NewTombstoneSet(tombstones).Pick(func(t *version.Tombstone) bool { return t.Index <= deleted }), 0)
+	for _, f := range batch {
+		r.AddMemtable(f.Memtable, false)
+		if err := q.host.BeforeSeal(f, pace.rest); err != nil {
+			return err
+		}
+	}
+	var (
+		keys    []*version.TableFile
+		keysErr error
+		writing sync.WaitGroup
+	)
+	// A burst of new series waits for this, so the two kinds of file are written side by side.
+	writing.Go(func() {
+		keys, keysErr = output.WriteTable(q.versions, read.RowsOf(q.versions, read.TableCursors(nil, fresh, version.AllNumbers, nil)))
+	})
+	segments, err := output.WriteSegments(q.versions, sealCuts(&days), func(w *output.SegmentWriter) error {
+		w.Pause = pace.rest
+		return w.Copy(c.Tables, fresh, r, version.AllTimes)
+	})
+	writing.Wait()
+	stubs, stubsErr := q.sealAttached(last.End.Index)
+	added := slices.Concat(version.FilesOf(keys), version.FilesOf(stubs), version.FilesOf(segments))
+	if err := cmp.Or(keysErr, stubsErr, err); err != nil {
+		q.versions.DiscardAll(added)
+		return err
+	}
+	err = q.versions.Commit(added, batch, func(c *version.Contents) {
+		for _, out := range segments {
+			out.Deleted, out.Replaced, out.Replacements = deleted, last.End.Index, replacing.Within(out.Times)
+			out.Since = last.End.Index
+			out.Covered.Store(true)
+		}
+		c.State, c.Dropped = last.End, c.Dropped.With(last.Dropped)
+		c.Tables, c.Segments = append(c.Tables, keys...), slices.Concat(c.Segments, stubs, segments)
+		c.Tombstones = append(c.Tombstones, tombstones...)
+	})
+	if err == nil && q.host.OnDurable != nil {
+		q.host.OnDurable()
+	}
+	return err
+}
+
+// sealCuts returns the times at which the segments of a memtable with these days start, apart
+// from the first. A day with over an eighth of the samples gets a segment of its own.
+func sealCuts(days *version.DayCounts) (cuts []int64) {
+	for _, day := range days.Above(8) {
+		cuts = append(cuts, day, day+chunk.Window)
+	}
+	return slices.Compact(cuts)
+}
