@@ -121,6 +121,13 @@ func TestAFeedsMappingDoesNotPlaceALoneCorrectionInTheRepeatedHour(t *testing.T)
 	}
 }
 
+func TestAPatternsLabelsDoNotReachPastALaterTitle(t *testing.T) {
+	o := mapping.Options{Title: "Substation {substation}", SkipUntimed: true, Labels: map[string]string{mapping.TitleLabel: ""}}
+	const table = "Substation North|time,kw|2027-05-14 06:00,1|%s|2027-05-14 07:00,2|End of report"
+	require(t, readTables(t, o, fmt.Sprintf(table, "Substation South")), "!stands between rows of readings")
+	require(t, readTables(t, o, fmt.Sprintf(table, "Total,1")), `{__name__="kw",substation="North"} 06:00=1 07:00=2`)
+}
+
 func TestNothingThatTellsTablesApartIsLeftOut(t *testing.T) {
 	tagged := func(date, meter string) string {
 		fields := []arrowgo.Field{
@@ -145,16 +152,18 @@ func TestNothingThatTellsTablesApartIsLeftOut(t *testing.T) {
 		// dropped is what --drop-label must name before the tables may become one series, if anything.
 		dropped string
 	}{
-		"a footer":             {first + "Meter A", second + "Meter B", skips, "title"},
-		"a footer with an id":  {first + "Meter,13", second + "Meter,14", skips, "title"},
-		"a footer and none":    {first + "Total,1\nMeter A", second + "Total,2", skips, "title"},
-		"one footer":           {first + "End of report", second + "End of report", skips, ""},
-		"totals":               {first + "Total,1\n,1", second + "Sum:,2", skips, ""},
-		"two stated columns":   {north, south, listed, "column"},
-		"two unstated columns": {north, south, named, "column"},
-		"one column's name":    {north, strings.Replace(south, "south", "North", 1), named, ""},
-		"times of day":         {"date,kwh 06:00,kwh 07:00\n2027-05-14,1,2", "date,kvarh 08:00,kvarh 09:00\n2027-05-14,1,2", clocks, "column"},
-		"a struct":             {tagged("2027-05-14", "a"), tagged("2027-05-15", "b"), mapping.Options{}, "tags"},
+		"a footer":                       {first + "Meter A", second + "Meter B", skips, "title"},
+		"a footer with an id":            {first + "Meter,13", second + "Meter,14", skips, "title"},
+		"a footer and none":              {first + "Total,1\nMeter A", second + "Total,2", skips, "title"},
+		"a footer past the last column":  {first + "Total,1,North", second + "Total,2,South", skips, "title"},
+		"a heading past the last column": {"time,kw\n,,North\n2027-05-14 06:00,1", "time,kw\n,,South\n2027-05-14 07:00,2", skips, "title"},
+		"one footer":                     {first + "End of report", second + "End of report", skips, ""},
+		"totals":                         {first + "Total,1\n,1", second + "Sum:,2", skips, ""},
+		"two stated columns":             {north, south, listed, "column"},
+		"two unstated columns":           {north, south, named, "column"},
+		"one column's name":              {north, strings.Replace(south, "south", "North", 1), named, ""},
+		"times of day":                   {"date,kwh 06:00,kwh 07:00\n2027-05-14,1,2", "date,kvarh 08:00,kvarh 09:00\n2027-05-14,1,2", clocks, "column"},
+		"a struct":                       {tagged("2027-05-14", "a"), tagged("2027-05-15", "b"), mapping.Options{}, "tags"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cfg := Config{Paths: []string{write(t, map[string]string{"a": test.a, "b": test.b})}, Mapping: test.options}

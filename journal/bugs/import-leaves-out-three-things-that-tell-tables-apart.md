@@ -14,6 +14,8 @@
 
 **Fix.** Titles are compared only after all rows are sorted, so a footer now joins its file's title by then. Rows of totals stay out of it. A struct or a list must be dropped by name. The name of a column that its series lack is compared between files as a title is, and `--drop-label column` settles that.
 
-The third case also took place without `--value-column`, and between columns for times of day, such as `kwh 06:00` and `kvarh 08:00`. Both are refused too. Across runs, `--label __name__` is believed.
+The third case also took place without `--value-column`, and between columns for times of day, such as `kwh 06:00` and `kvarh 08:00`. Both are refused too. Across runs it [stays open](a-header-can-say-whose-a-table-is.md).
 
-**Test.** `TestNothingThatTellsTablesApartIsLeftOut` in `internal/importer`, and `TestAFooterNeverMergesSeries` in `internal/dev/e2e/planners`.
+An independent tester (a model) then found two gaps in this fix. Cells past the last column were missing from a footer or a heading. And dropping a footer beside a pattern also let a second block pass under the first one's labels. Both are closed.
+
+**Test.** `TestNothingThatTellsTablesApartIsLeftOut` and `TestAPatternsLabelsDoNotReachPastALaterTitle` in `internal/importer`, and `TestAFooterNeverMergesSeries` in `internal/dev/e2e/planners`.

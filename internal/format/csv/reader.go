@@ -230,13 +230,18 @@ func (h header) appendRow(batch *table.Batch, cells []string, line int64) error 
 	onlyTime := len(cells) == 1 && cell.IsTime(cells[0]) // as loggers write the times that are yet to come
 	if !blank(cells[common:]) || slices.ContainsFunc(h.names[common:], isRequired) && !onlyTime {
 		if batch.Faults == nil {
-			batch.Faults = make(map[int]error)
+			batch.Faults, batch.Beyond = make(map[int]error), make(map[int][]string)
 		}
 		fault := fmt.Errorf("the row has %d cells, but the header has %d", len(cells), len(h.names))
 		if len(batch.Faults) == maxFaults {
 			return fmt.Errorf("line %d: %w, and %d rows before it don't fit either", line, fault, maxFaults)
 		}
 		batch.Faults[len(batch.Lines)] = fault
+		for _, text := range cells[common:] {
+			if text = clean(text); text != "" {
+				batch.Beyond[len(batch.Lines)] = append(batch.Beyond[len(batch.Lines)], text)
+			}
+		}
 	}
 	batch.Lines = append(batch.Lines, line)
 	for i := range batch.Columns {

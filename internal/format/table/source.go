@@ -36,6 +36,8 @@ type Batch struct {
 	Lines []int64
 	// Faults has an error for each row that has too many cells or too few.
 	Faults map[int]error
+	// Beyond has, for each row with too many cells, those that are past the last column and not empty.
+	Beyond map[int][]string
 }
 
 // NewBatch returns a Batch of rows that follow so many others in their file.

@@ -52,7 +52,7 @@ func (l *layout) titleLines(first head) []string {
 				cells = append(cells, text)
 			}
 		}
-		if isUnnamed || slices.ContainsFunc(cells, func(text string) bool { return !unitSpelling.MatchString(text) }) {
+		if cells = append(cells, batch.Beyond[row]...); isUnnamed || slices.ContainsFunc(cells, func(text string) bool { return !unitSpelling.MatchString(text) }) {
 			lines = append(lines, strings.Join(cells, ", "))
 		}
 	}

@@ -36,6 +36,7 @@ func (m *mapper) skipUntimed(row int, cause error) error {
 			}
 		}
 	}
+	cells = append(cells, m.batch.Beyond[row]...)
 	line, timeText := strings.Join(cells, ", "), strings.Join(timeCells, " ")
 	hasNumber := slices.ContainsFunc(m.values, func(c *column) bool { return cell.IsNumber(m.text(c, row)) })
 	isTimeHeader := func(text string) bool { return strings.EqualFold(text, m.times.all()[0].header) }
@@ -69,7 +70,7 @@ func (m *mapper) skipUntimed(row int, cause error) error {
 
 // isSummary is true for "Total, 41.5", and false for "Meter, 13".
 func (m *mapper) isSummary(row int) bool {
-	return !slices.ContainsFunc(m.columns, func(c *column) bool {
+	return m.batch.Beyond[row] == nil && !slices.ContainsFunc(m.columns, func(c *column) bool {
 		switch text := m.text(c, row); {
 		case c.folder, m.isAbsent(text), totalWord.MatchString(text):
 			return false
@@ -105,10 +106,15 @@ func mayBeMisspeltTime(text string) bool {
 // checkHeadings refuses a skipped row between rows of readings, which may be the title of those below it.
 // It gathers those that no reading follows.
 func (r *Reader) checkHeadings(samples *Samples) error {
-	if r.layout.drops(TitleLabel) || r.layout.Title == anyText {
+	// A pattern's labels hold for the whole file, so no flag lets a later title pass beside them.
+	isDropped, hasLabels := r.layout.drops(TitleLabel), len(r.layout.title.labels) > 0
+	if isDropped && !hasLabels || r.layout.Title == anyText {
 		return nil
 	}
 	for _, row := range samples.skipped {
+		if isDropped && row.isSummary {
+			continue
+		}
 		if r.heading == nil && (r.hasTimedRows || samples.firstTimed != 0 && samples.firstTimed < row.line) {
 			r.heading = &row
 		}
@@ -120,9 +126,10 @@ func (r *Reader) checkHeadings(samples *Samples) error {
 	if r.heading == nil || samples.lastTimed < r.heading.line {
 		return nil
 	}
-	return &Question{
-		Reason: fmt.Sprintf("%s: %.60q stands between rows of readings, and may say whose the next ones are; "+
-			"if so, put that in a column, or import each part with its own --label", Place("", r.heading.line, r.IsCSV()), r.heading.text),
-		Choices: []Choice{{"such lines say nothing about the readings", []string{dropFlag, TitleLabel}}},
+	reason := fmt.Sprintf("%s: %.60q stands between rows of readings, and may say whose the next ones are; "+
+		"if so, put that in a column, or import each part with its own --label", Place("", r.heading.line, r.IsCSV()), r.heading.text)
+	if isDropped {
+		return errors.New(reason + `; if not, give the mapping "title": "*", and its labels by --label`)
 	}
+	return &Question{Reason: reason, Choices: []Choice{{"such lines say nothing about the readings", []string{dropFlag, TitleLabel}}}}
 }

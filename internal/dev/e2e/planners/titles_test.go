@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 func TestATitleNeverMergesSeries(t *testing.T) {
@@ -58,6 +60,33 @@ func TestAFooterNeverMergesSeries(t *testing.T) {
 	got := c.Sluice("export", "--match", "*", "--all-time", "--format", "ndjson").Succeeded().Stdout
 	if !strings.Contains(got, "[1.5]") || !strings.Contains(got, "[2.5]") || !strings.Contains(got, "[3.5,4.5]") {
 		t.Errorf("the cluster holds %s", got)
+	}
+}
+
+func TestNothingInAHeaderThatTellsRunsApartIsLeftOut(t *testing.T) {
+	t.Parallel()
+	c, user := up(t, 1), importer{T: t}
+	for name, test := range map[string]struct{ table, first, second, flags string }{
+		"readings": {"time,%s|%s,1.5", "kw", "kvar", "--label __name__=power"},
+		"periods":  {"date,%s_1|%s,1.5", "kWh", "kvarh", "--period 30m --clock-column FIRST_1"},
+		"corner":   {"%s,kw|%s,1.5", "North", "South", ""},
+		"empty":    {"time,kw,,Meter: %s|%s,1.5,,", "4711", "4712", ""},
+		"unit":     {"time,kw|,%s|%s,1.5", "A", "C", "--skip-untimed"},
+	} {
+		command := func(word, date string) string {
+			flags := strings.Replace(test.flags, "FIRST", word, 1)
+			return fmt.Sprintf("import --server %s --label case=%s %s %s", c.URL, name, flags, sheet(t, fmt.Sprintf(test.table, word, date)))
+		}
+		user.must(command(test.first, "2027-01-03"))
+		_, isSaved := user.run(command(test.second, "2027-01-04"))
+		got := c.Sluice("export", "--match", fmt.Sprintf("{case=%q}", name), "--all-time", "--format", "ndjson").Succeeded().Stdout
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "the tables merge", func(t *testing.T) {
+				if isSaved && strings.Count(got, `"values"`) == 1 {
+					t.Errorf("the tables merge into %s", got)
+				}
+			})
+		})
 	}
 }
 
