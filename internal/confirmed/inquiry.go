@@ -2,6 +2,7 @@ package confirmed
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,19 +23,20 @@ const (
 
 // LastSaved returns the last entry of a shard that any query server within reach has confirmed. A replica calls it as it starts.
 //
-// One root's answer covers all mids and leaves, so a replica asks those itself only if no root answers.
+// The roots answer for the mids and leaves, so the replica itself asks only those that no root has heard from.
 // The answers can only reveal a loss, which takes two bad disks, so it does not wait for servers that stay silent.
 func LastSaved(ctx context.Context, network wire.Network, t *topology.Topology, shard int) wire.Position {
-	ask := func(servers []*topology.Node, timeout time.Duration, req wire.LastSavedRequest) []wire.Remembered {
-		return askAll[wire.Remembered](ctx, network, servers, timeout, wire.LastSaved, req)
-	}
-	answers := ask(t.Tier(t.Height()), rootTimeout, wire.LastSavedRequest{Shard: shard})
-	if len(answers) == 0 {
-		answers = ask(belowRoots(t), inquiryTimeout, wire.LastSavedRequest{Shard: shard, OwnOnly: true})
-	}
 	var last wire.Remembered
-	for _, answer := range answers {
-		last = latest(last, answer)
+	unheard := belowRoots(t)
+	ask := func(servers []*topology.Node, timeout time.Duration, req wire.LastSavedRequest) map[string]wire.LastSavedReply {
+		return askAll[wire.LastSavedReply](ctx, network, servers, timeout, wire.LastSaved, req)
+	}
+	for _, reply := range ask(t.Tier(t.Height()), rootTimeout, wire.LastSavedRequest{Shard: shard}) {
+		last = latest(last, reply.Remembered)
+		unheard = slices.DeleteFunc(unheard, func(server *topology.Node) bool { return !slices.Contains(reply.Unheard, server.Name) })
+	}
+	for _, reply := range ask(unheard, inquiryTimeout, wire.LastSavedRequest{Shard: shard, OwnOnly: true}) {
+		last = latest(last, reply.Remembered)
 	}
 	return last.Position
 }
@@ -43,16 +45,25 @@ func LastSaved(ctx context.Context, network wire.Network, t *topology.Topology, 
 type inquiries struct {
 	mu sync.Mutex
 	// next asks the mids and leaves, once. It is nil after it has begun to, since their answers could be older than a question.
-	next func() map[int]wire.Remembered
+	next func() findings
+}
+
+// findings are what a root has learnt from the mids and leaves.
+type findings struct {
+	// floors has the highest floor of each shard.
+	floors map[int]wire.Remembered
+	// unheard names the servers that did not answer.
+	unheard []string
 }
 
 // answerLastSaved answers wire.LastSaved. If two disks of a shard go back in time, and the third had missed
 // what they lose, only the servers that were told of those writes still know of them.
-func (k *Keeper) answerLastSaved(_ *topology.Node, req wire.LastSavedRequest) (wire.Remembered, error) {
-	if req.OwnOnly {
-		return k.remembered(req.Shard), nil
+func (k *Keeper) answerLastSaved(_ *topology.Node, req wire.LastSavedRequest) (wire.LastSavedReply, error) {
+	var below findings
+	if !req.OwnOnly {
+		below = k.confirmedBelow()
 	}
-	return latest(k.confirmedBelow()[req.Shard], k.remembered(req.Shard)), nil
+	return wire.LastSavedReply{Remembered: latest(below.floors[req.Shard], k.remembered(req.Shard)), Unheard: below.unheard}, nil
 }
 
 func (k *Keeper) remembered(shard int) wire.Remembered {
@@ -89,15 +100,15 @@ func (k *Keeper) knownShards() int {
 	return shards
 }
 
-// confirmedBelow returns the last write of each shard that a mid or a leaf has confirmed.
-func (k *Keeper) confirmedBelow() map[int]wire.Remembered {
+// confirmedBelow returns the findings of an inquiry that begins after the call.
+func (k *Keeper) confirmedBelow() findings {
 	if t := k.cfg.Topology.Snapshot(); t.Height() == 1 && len(t.Workers()) == 0 {
-		return nil
+		return findings{}
 	}
 	q := &k.inquiries
 	q.mu.Lock()
 	if q.next == nil {
-		q.next = sync.OnceValue(func() map[int]wire.Remembered {
+		q.next = sync.OnceValue(func() findings {
 			timing.Sleep(k.ctx, inquiryDelay)
 			q.mu.Lock()
 			q.next = nil
@@ -110,16 +121,21 @@ func (k *Keeper) confirmedBelow() map[int]wire.Remembered {
 	return inquiry()
 }
 
-// inquire asks all mids and leaves for their floors, and returns the highest of each shard.
-func (k *Keeper) inquire() map[int]wire.Remembered {
+// inquire asks all mids and leaves for their floors.
+func (k *Keeper) inquire() findings {
 	servers := belowRoots(k.cfg.Topology.Snapshot())
-	last := make(map[int]wire.Remembered)
-	for _, floors := range askAll[map[int]wire.Remembered](k.ctx, k.cfg.Network, servers, inquiryTimeout, wire.Confirmed, struct{}{}) {
+	answers := askAll[map[int]wire.Remembered](k.ctx, k.cfg.Network, servers, inquiryTimeout, wire.Confirmed, struct{}{})
+	found := findings{floors: make(map[int]wire.Remembered)}
+	for _, server := range servers {
+		floors, isHeard := answers[server.Name]
+		if !isHeard {
+			found.unheard = append(found.unheard, server.Name)
+		}
 		for shard, floor := range floors {
-			last[shard] = latest(last[shard], floor)
+			found.floors[shard] = latest(found.floors[shard], floor)
 		}
 	}
-	return last
+	return found
 }
 
 func belowRoots(t *topology.Topology) (servers []*topology.Node) {
@@ -129,22 +145,23 @@ func belowRoots(t *topology.Topology) (servers []*topology.Node) {
 	return append(servers, t.Workers()...) // which save the samples of a restore
 }
 
-// askAll calls some servers at once, and returns the answers of those that give one in time.
+// askAll calls some servers at once, and returns the answers that come in time, by server name.
 func askAll[Answer any](
 	ctx context.Context, network wire.Network, servers []*topology.Node, timeout time.Duration, method string, req any,
-) (answers []Answer) {
+) map[string]Answer {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var (
-		calls sync.WaitGroup
-		mu    sync.Mutex
+		calls   sync.WaitGroup
+		mu      sync.Mutex
+		answers = make(map[string]Answer)
 	)
 	for _, server := range servers {
 		calls.Go(func() {
 			if answer, err := wire.CallJSON[Answer](ctx, network, server, method, req); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				answers = append(answers, answer)
+				answers[server.Name] = answer
 			}
 		})
 	}

@@ -11,9 +11,10 @@ That takes two bad disks, but the manual promised a wrong answer only while ever
 **Cause.** Replicas reached a mid or a leaf only through a root, and asked once, as they started. A root that starts asks nobody, so its queries carry only its own floors.
 The shard learnt of the loss from the leaf's next audit, which is up to 30 s away. The code is in `internal/confirmed`.
 
-**Fix.** A replica that gets no answer from any root asks the mids and leaves itself, each for its own floor. That costs a call to each of them, and only while no root runs.
+**Fix.** A root names the mids and leaves that did not answer it, and a replica itself asks those that no root has heard from, each for its own floor. A sound cluster makes no further call.
+The first fix asked them only if no root answered at all. Within minutes an independent tester (a model) cut the one running root off from the leaf, and got the same wrong answer.
 
 Our first idea was that a starting root inquires below, and carries those floors in its queries. It would have left the gap open for queries that enter at another leaf, and for a root that was only cut off as the replicas started.
 Letting any one leaf pass the question on would need fewer calls, but a replica cannot tell a dead leaf from one that waits for its own inquiry, so under load it would end up asking all, and each of those all others.
 
-**Test.** `TestALateRootReadsNothingWithoutALeafsWrite` in `internal/storage/replica`.
+**Test.** `TestALateRootReadsNothingWithoutALeafsWrite` and `TestARootThatCannotReachALeafDoesNotHideItsWrite` in `internal/storage/replica`.

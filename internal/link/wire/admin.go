@@ -11,6 +11,13 @@ type LastSavedRequest struct {
 	OwnOnly bool `json:",omitempty"`
 }
 
+// A LastSavedReply has the last entry that a server, and those that it has asked, know to be saved.
+type LastSavedReply struct {
+	Remembered
+	// Unheard names the mids and leaves that did not answer this server.
+	Unheard []string `json:",omitempty"`
+}
+
 // An OverrideReply says whether a replica was waiting, and so took the override.
 type OverrideReply struct {
 	Taken   bool   `json:"taken"`

@@ -18,8 +18,8 @@ const (
 	// A node answers this call only while it converts a disk of format 1.
 	OverrideUpgrade = "upgrade.override" // nothing → OverrideReply
 
-	// A replica makes this call to the roots, and to the mids and leaves if no root answers.
-	LastSaved = "shard.witness" // LastSavedRequest → what the query servers have Remembered
+	// A replica makes this call to the roots, and to the mids and leaves that no root has heard from.
+	LastSaved = "shard.witness" // LastSavedRequest → LastSavedReply
 	// A root passes that question on to the mids and leaves.
 	Confirmed = "shard.confirmed" // nothing → by shard, what this server has Remembered
 

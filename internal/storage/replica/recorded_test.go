@@ -262,18 +262,25 @@ func TestALossStopsTheShardOnceTheServerThatKnowsOfItReturns(t *testing.T) {
 }
 
 func TestARootThatStartsFirstPassesOnWhatALeafHasConfirmed(t *testing.T) {
-	requireNoReadWithoutALeafsWrite(t, 0)
+	requireNoReadWithoutALeafsWrite(t, 0, func(*shard) {})
 }
 
 func TestALateRootReadsNothingWithoutALeafsWrite(t *testing.T) {
 	long.Only(t)
-	requireNoReadWithoutALeafsWrite(t, time.Second)
+	requireNoReadWithoutALeafsWrite(t, time.Second, func(*shard) {})
+}
+
+func TestARootThatCannotReachALeafDoesNotHideItsWrite(t *testing.T) {
+	requireNoReadWithoutALeafsWrite(t, 0, func(s *shard) {
+		s.impose(false, func(r route) bool { return r.method == wire.Confirmed })
+	})
 }
 
 // requireNoReadWithoutALeafsWrite puts two disks back to before a write that the third replica has missed. The leaf that
 // confirmed it runs all along, and the only root starts rootDelay after the replicas.
-func requireNoReadWithoutALeafsWrite(t *testing.T, rootDelay time.Duration) {
+func requireNoReadWithoutALeafsWrite(t *testing.T, rootDelay time.Duration, disturb func(*shard)) {
 	inShard(t, options{writersRecord: true, writersAreLeaves: true}, func(s *shard) {
+		disturb(s)
 		s.crash(C)
 		a, b := s.backup(A), s.backup(B)
 		s.save(x.with(1))
