@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"net/url"
 	"runtime/debug"
 	"strings"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/operator"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/gate"
@@ -85,6 +87,9 @@ func mayChange(access auth.Access, kind gate.Kind) bool {
 // ServeHTTP passes a request through the guard and the gate to its route.
 func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer n.logPanic(r)
+	if site := n.topology.Snapshot().SiteOf(n.Self); site != "" {
+		w.Header().Set(result.SiteHeader, url.QueryEscape(site))
+	}
 	route, pattern := n.mux.Handler(r)
 	access, kind := classify(pattern)
 	r, err := n.authorize(r, access)

@@ -7,6 +7,8 @@ const (
 	ShardsPath = "/api/v1/export/shards"
 	// ShardCountHeader stands in for an export's parameter shard_count. Sluice's own clients send it.
 	ShardCountHeader = "Sluice-Shard-Count"
+	// SiteHeader is on every response of a node that is in a site. It has the site's name, escaped as in a URL's query.
+	SiteHeader = "Sluice-Site"
 )
 
 // A ShardCount says how many shards a cluster has, and how many it began with.

@@ -45,12 +45,15 @@ type Search struct {
 type Workers struct {
 	Cluster string   `json:"cluster"`
 	Workers []Worker `json:"workers"`
+	// OtherSites lists the servers that could take over if the site of the Workers is lost. They have not been asked.
+	OtherSites []Worker `json:"other_sites,omitempty"`
 }
 
 // A Worker is a query server that takes tasks.
 type Worker struct {
 	Name    string `json:"name"`
 	Machine string `json:"machine"`
+	Site    string `json:"site,omitempty"`
 	// Cores is how many of MachineCores the server may use.
 	Cores        int `json:"cores"`
 	MachineCores int `json:"machine_cores"`

@@ -83,7 +83,7 @@ func (d *driver) prepare(ctx context.Context, a *attempt) func() {
 	}
 	lane := d.ranges[index]
 	work := assignment{cutoff: d.cutoff, index: index, file: lane.Files, call: call{
-		attempt: a, route: d.router.To(a.worker.Name), query: d.Query,
+		attempt: a, route: d.router.To(a.worker.Worker), query: d.Query,
 		task: task.Task{
 			Job: d.ID, ID: rand.Text(), Name: fmt.Sprintf("range %d of %d", index+1, len(d.ranges)),
 			State: lane.State.Clone(), LabelColumns: d.LabelColumns, PlainValues: d.PlainValues, Layout: d.Layout,

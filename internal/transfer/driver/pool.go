@@ -151,7 +151,7 @@ func (p *Pool) prepare(ctx context.Context, a *attempt) func() {
 		p.unanswered[day.Attempt] = true
 	}
 	d := &dayAttempt{order: o, pool: p, call: call{
-		attempt: a, route: p.router.To(a.worker.Name), query: o.Query,
+		attempt: a, route: p.router.To(a.worker.Worker), query: o.Query,
 		task: task.Task{Job: p.ID, ID: rand.Text(), Name: o.Name, Patience: p.Client.RetryFor(), Day: &day},
 	}}
 	d.sign, d.sources = d.signPart, d.signSources

@@ -13,7 +13,7 @@ const shunRatio = 10
 
 // A report is something bad that a worker says of the cluster, the store or the query. The cause may be the
 // worker's own links or settings, and no tier stands in for it. So a report counts only once a worker
-// on another machine has made it too, and until then the range goes to such a worker.
+// on another machine, and in another site if there are any, has made it too, and until then the range goes to such a worker.
 type report struct {
 	// code and store describe a failure, and are zero for a gap.
 	code  fault.Code
@@ -39,7 +39,7 @@ func (s *schedule) believes(a *attempt, now time.Time, reports ...report) bool {
 			s.reports[r] = t
 		}
 		reporter := t.first.worker
-		if t.confirmed.IsZero() && distance(a.worker, reporter) >= s.furthestFrom(reporter) {
+		if t.confirmed.IsZero() && distance(a.worker, reporter) >= s.furthestFrom(reporter, now) {
 			t.confirmed, reporter.shunnedUntil = now, time.Time{}
 		}
 		all = all && !t.confirmed.IsZero()
@@ -51,11 +51,13 @@ func (s *schedule) believes(a *attempt, now time.Time, reports ...report) bool {
 	return all
 }
 
-// distance is 0 for the same worker, 1 on the same machine, and otherwise 2.
+// distance is 0 for the same worker, 1 on the same machine, 2 in the same site, and otherwise 3.
 func distance(a, b *workerState) int {
 	switch {
 	case a == b:
 		return 0
+	case a.Site != b.Site:
+		return 3
 	case a.Machine == b.Machine:
 		return 1
 	}
@@ -63,9 +65,10 @@ func distance(a, b *workerState) int {
 }
 
 // furthestFrom returns the distance of the best second opinion that can be had.
-func (s *schedule) furthestFrom(reporter *workerState) (furthest int) {
+func (s *schedule) furthestFrom(reporter *workerState, now time.Time) (furthest int) {
+	lost := s.lostSites(now)
 	for _, w := range s.workers {
-		if !w.retired {
+		if !w.retired && !lost[w.Site] {
 			furthest = max(furthest, distance(w, reporter))
 		}
 	}
@@ -76,7 +79,7 @@ func (s *schedule) furthestFrom(reporter *workerState) (furthest int) {
 func (s *schedule) trusted(lane *laneSchedule, now time.Time) []*workerState {
 	workers := slices.DeleteFunc(slices.Clone(s.workers), func(w *workerState) bool { return w.retired })
 	if lane.doubted != nil {
-		furthest := s.furthestFrom(lane.doubted)
+		furthest := s.furthestFrom(lane.doubted, now)
 		workers = slices.DeleteFunc(workers, func(w *workerState) bool { return distance(w, lane.doubted) < furthest })
 	}
 	shunned := func(w *workerState) bool { return now.Before(w.shunnedUntil) }

@@ -188,9 +188,9 @@ func (s *schedule) done() bool { return len(s.lanes) == 0 }
 
 // next returns an attempt to start now, or nil.
 func (s *schedule) next(now time.Time) *attempt {
-	answering, counted := 0, 0
+	answering, counted, lost := 0, 0, s.lostSites(now)
 	for _, a := range s.running {
-		if a.relieved {
+		if a.relieved || lost[a.worker.Site] && a.isSilent(now) {
 			continue
 		}
 		if counted++; !a.isSilent(now) {
@@ -312,10 +312,8 @@ func (s *schedule) pick(lane *laneSchedule, now time.Time, suits func(*workerSta
 			suspect[w.Machine] = 1
 		}
 	}
-	trusted := s.trusted(lane, now)
-	needsStandby := !slices.ContainsFunc(trusted, func(w *workerState) bool { return !w.Standby && !s.isLost(w, now) })
-	free := slices.DeleteFunc(trusted, func(w *workerState) bool {
-		return now.Before(w.restsUntil) || onWorker[w] >= w.slots || w.Standby && !needsStandby || !suits(w)
+	free := slices.DeleteFunc(s.bestChoices(s.trusted(lane, now), now), func(w *workerState) bool {
+		return now.Before(w.restsUntil) || onWorker[w] >= w.slots || !suits(w)
 	})
 	if len(free) == 0 {
 		return nil

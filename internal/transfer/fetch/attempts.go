@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -30,8 +31,10 @@ const (
 // attempts decides where and when one request is tried next. After a failure the
 // other servers are tried at once, and only then is there a pause.
 type attempts struct {
-	client   *Client
+	client *Client
+	// index is that of the present server, and order has all of them as they take their turns.
 	index    int
+	order    []int
 	failures int // since the last success
 	// Of those, breaks had a broken answer, and the last overdue came after the patience had run out.
 	breaks, overdue int
@@ -53,15 +56,16 @@ type brokenAnswerError struct{ error }
 
 func (e brokenAnswerError) Unwrap() error { return e.error }
 
-// newAttempts starts at the offset-th server after the one that answered last.
+// newAttempts starts at the offset-th server after the one that answered last, among those of its site.
 func (c *Client) newAttempts(offset int) *attempts {
-	return &attempts{client: c, index: int(c.preferred.Load()) + offset}
+	order := c.order(offset)
+	return &attempts{client: c, index: order[0], order: order}
 }
 
-func (a *attempts) server() string {
-	servers := a.client.config.Servers
-	return servers[a.index%len(servers)]
-}
+// next returns the index of the server whose turn follows the present one's.
+func (a *attempts) next() int { return a.order[(slices.Index(a.order, a.index)+1)%len(a.order)] }
+
+func (a *attempts) server() string { return a.client.config.Servers[a.index] }
 
 // hasOthers reports whether some server beside the present one has not failed yet.
 func (a *attempts) hasOthers() bool { return a.failures+1 < len(a.client.config.Servers) }
@@ -97,7 +101,7 @@ func (a *attempts) failed(ctx context.Context, err error) error {
 	case fault.Is(err, fault.ShardUnavailable) && a.turnFrom(ctx, fault.From(err).Shards):
 		return nil
 	case fault.ReasonOf(err) == fault.Unreached && a.hasOthers():
-		a.failing, a.heard, a.index, a.failures = time.Now(), time.Now(), a.index+1, a.failures+1
+		a.failing, a.heard, a.index, a.failures = time.Now(), time.Now(), a.next(), a.failures+1
 		return nil
 	}
 	failure, config, from := fault.From(err), a.client.config, a.server()
@@ -127,7 +131,7 @@ func (a *attempts) failed(ctx context.Context, err error) error {
 	case !a.client.answered.Load():
 		patience = min(patience, firstContact)
 	}
-	a.index, a.failures, a.overdue = a.index+1, a.failures+1, a.overdue+1
+	a.index, a.failures, a.overdue = a.next(), a.failures+1, a.overdue+1
 	// One long attempt can use up the patience, so the other servers get a last try: they may be back.
 	if waited := time.Since(since); waited < patience {
 		a.overdue = 0

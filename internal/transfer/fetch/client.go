@@ -47,11 +47,12 @@ type Client struct {
 	config    Config
 	transport *http.Transport
 	now       func() time.Time // by which a response is found to be fast
-	preferred atomic.Int64     // the server that answered last
-	answered  atomic.Bool      // some server has
-	metLoss   atomic.Bool      // a server has said that a result reads time before a loss
-	cutoff    atomic.Int64     // the retention cutoff that the user was last told of
-	epoch     atomic.Uint64    // that a server has last asked attempts to name
+	sites     sites
+	preferred atomic.Int64  // the server that answered last
+	answered  atomic.Bool   // some server has
+	metLoss   atomic.Bool   // a server has said that a result reads time before a loss
+	cutoff    atomic.Int64  // the retention cutoff that the user was last told of
+	epoch     atomic.Uint64 // that a server has last asked attempts to name
 }
 
 // New checks config and returns a Client. It connects to nothing yet.
@@ -89,7 +90,7 @@ func New(config Config) (*Client, error) {
 	}
 	// A bare Transport uses no proxy and follows no redirect. With a TLS
 	// configuration it also stays on HTTP/1.1, where each stripe is a connection.
-	return &Client{config: config, now: time.Now, transport: &http.Transport{
+	return &Client{config: config, now: time.Now, sites: sites{known: make(chan struct{})}, transport: &http.Transport{
 		DialContext:         dialer(strings.HasPrefix(servers[0], "https:")),
 		TLSClientConfig:     secure,
 		TLSHandshakeTimeout: 10 * time.Second,
@@ -231,6 +232,7 @@ func (c *Client) roundTrip(r *http.Request) (*http.Response, error) {
 		return nil, connectionError(err)
 	}
 	c.answered.Store(true)
+	c.noteSite(r, response)
 	if response.StatusCode/100 != 2 {
 		defer response.Body.Close()
 		return nil, newStatusError(response)

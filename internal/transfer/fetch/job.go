@@ -32,8 +32,8 @@ func (c *Client) ReportDaily(ctx context.Context, query Query, zone string, days
 }
 
 func (c *Client) tellAny(ctx context.Context, request Request) (err error) {
-	for i := range c.config.Servers {
-		if err = c.tell(ctx, c.newAttempts(i).server(), request); err == nil || fault.Is(err, fault.BadRequest) { // any other would refuse it too
+	for _, i := range c.order(0) {
+		if err = c.tell(ctx, c.config.Servers[i], request); err == nil || fault.Is(err, fault.BadRequest) { // any other would refuse it too
 			break
 		}
 	}

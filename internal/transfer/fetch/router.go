@@ -57,15 +57,19 @@ func (c *Client) NewRouter() *Router {
 }
 
 // To returns a route through the next root that answers and reaches the worker, or through any if none does.
-func (r *Router) To(worker string) Route {
+// It prefers the roots of the worker's site, so that a task depends on no other.
+func (r *Router) To(worker task.Worker) Route {
 	next := func() Route {
 		i := r.turn % len(r.roots)
 		r.turn++
-		return Route{r.roots[i], slices.Concat(r.roots[i+1:], r.roots[:i]), worker}
+		return Route{r.roots[i], slices.Concat(r.roots[i+1:], r.roots[:i]), worker.Name}
 	}
-	for range r.roots {
-		if route := next(); !route.root.isAvoided(worker) {
-			return route
+	for _, isAnySite := range []bool{worker.Site == "", true} {
+		for range r.roots {
+			route := next()
+			if root := route.root; !root.isAvoided(worker.Name) && (isAnySite || root.client.siteOf(root.url) == worker.Site) {
+				return route
+			}
 		}
 	}
 	return next()

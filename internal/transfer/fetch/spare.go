@@ -63,7 +63,7 @@ func askOthers[Answer any](ctx context.Context, a *attempts, ask question[Answer
 			continue
 		}
 		asking.Go(func() {
-			other := &attempts{client: a.client, index: i, failures: a.failures, cluster: a.cluster, shardCount: a.shardCount, isOpinion: true}
+			other := &attempts{client: a.client, index: i, order: a.order, failures: a.failures, cluster: a.cluster, shardCount: a.shardCount, isOpinion: true}
 			if answer, err := ask(ctx, other); err == nil {
 				answers[i] = &answer
 			}

@@ -21,7 +21,7 @@ const pollSilence = time.Second
 // RetryFor returns how long c keeps trying while no server answers.
 func (c *Client) RetryFor() time.Duration { return c.config.RetryFor }
 
-// Workers asks which servers can write to address.
+// Workers asks which servers can write to address. Those of other sites come last, as standbys.
 func (c *Client) Workers(ctx context.Context, address string) (task.Workers, error) {
 	return c.workers(ctx, task.WorkersPath, address)
 }
@@ -39,7 +39,9 @@ type search struct {
 	missed int
 }
 
-func (s search) isWhole() bool { return len(s.found.Workers) > 1 && s.missed == 0 }
+func (s search) isWhole() bool {
+	return len(s.found.Workers)+len(s.found.OtherSites) > 1 && s.missed == 0
+}
 
 func (s search) isBetter(than search) bool {
 	order := cmp.Or(cmp.Compare(than.missed, s.missed), cmp.Compare(len(s.found.Workers), len(than.found.Workers)))
@@ -59,6 +61,7 @@ func (c *Client) workers(ctx context.Context, path, address string) (task.Worker
 		}
 		return s, err
 	}, search.isWhole, search.isBetter)
+	best.found.Workers, best.found.OtherSites = append(best.found.Workers, best.found.OtherSites...), nil
 	return best.found, err
 }
 
