@@ -19,8 +19,12 @@ const (
 	packedMark = 0x80
 	// These are added to packedMark.
 	hasNaNSum, isDigest = 0x01, 0x02
+	// packedName is the first byte of a packed Name, whose key is relative to that of the Name before it. Only links have those.
+	packedName = packedMark | 0x04
 	// LeastSaved is what Pack saves if it saves anything.
 	LeastSaved = 4
+	// maxFieldValue is the most that a length or a count in a header can be.
+	maxFieldValue = 1<<16 - 1
 )
 
 // A head is what a packed piece is relative to.
@@ -33,7 +37,12 @@ func (h *head) span() int64 { return h.summary.MaxTime - h.summary.MinTime }
 
 // Pack overwrites well-formed records with their packed form, and returns that.
 // If it would be no smaller, it returns them untouched.
-func Pack(records []byte) []byte {
+func Pack(records []byte) []byte { return pack(records, false) }
+
+// PackWithNames is Pack for a reader that also knows packed names, which release 94bc2de8 does not.
+func PackWithNames(records []byte) []byte { return pack(records, true) }
+
+func pack(records []byte, withNames bool) []byte {
 	// A piece's key must stay in place until the next head has been made from it. So the loop
 	// holds back what it owes: one packed head, and the bytes after it that it has passed over.
 	var (
@@ -42,6 +51,7 @@ func Pack(records []byte) []byte {
 		next     = spaces[1][:0]
 		passed   int // where those bytes begin
 		previous head
+		lastName series.Key
 	)
 	out := records[:0]
 	for at, rest := 0, records; len(rest) > 0; at = len(records) - len(rest) {
@@ -50,13 +60,19 @@ func Pack(records []byte) []byte {
 			break // the reader will refuse it
 		}
 		rest = after
-		if !record.hasSummary() {
+		isName := withNames && record.Kind() == Name
+		if !isName && !record.hasSummary() {
 			continue
 		}
 		current := head{record.Key(), record.Summary()}
 		headBytes := len(record) - len(record.Chunk())
-		next = appendHead(next[:0], record.Kind(), &previous, &current, len(record.Chunk()))
-		previous = current
+		if isName {
+			next = appendKey(append(next[:0], packedName), lastName, current.key)
+			lastName, previous.key = append(lastName[:0], current.key...), slices.Clone(previous.key) // which out may soon overwrite
+		} else {
+			next = appendHead(next[:0], record.Kind(), &previous, &current, len(record.Chunk()))
+			previous = current
+		}
 		if len(next)+LeastSaved > headBytes || !isPackable(&current) {
 			continue
 		}
@@ -87,10 +103,13 @@ func appendHead(dst []byte, kind Kind, previous, h *head, bodyBytes int) []byte 
 	dst = binary.AppendVarint(dst, int64(h.summary.Count-previous.summary.Count))
 	dst = binary.AppendVarint(dst, h.summary.MinTime-previous.summary.MinTime)
 	dst = binary.AppendVarint(dst, h.span()-previous.span())
-	dst = binary.AppendVarint(dst, int64(len(h.key)-len(previous.key)))
+	return appendKey(dst, previous.key, h.key)
+}
 
-	// The key is by turns bytes that the previous key has, and the rest of a name or value.
-	for key, old := []byte(h.key), []byte(previous.key); len(key) > 0; {
+// appendKey writes a key's length, and then by turns how many bytes the old key has too, and the rest of a name or value.
+func appendKey(dst, old, key []byte) []byte {
+	dst = binary.AppendVarint(dst, int64(len(key)-len(old)))
+	for len(key) > 0 {
 		same := commonPrefix(key, old)
 		dst = binary.AppendUvarint(dst, uint64(same))
 		key, old = key[same:], old[same:]
@@ -153,12 +172,17 @@ func Unpack(dst, packed []byte) bool {
 type unpacker struct {
 	varint.Reader
 	out      []byte
-	previous head // its key is a copy, which is edited into the next
+	previous head       // its key is a copy, which is edited into the next
+	lastName series.Key // likewise
 }
 
 func (u *unpacker) record() {
 	if u.Rest[0]&^(hasNaNSum|isDigest) == packedMark {
 		u.piece()
+		return
+	}
+	if u.Rest[0] == packedName {
+		u.name()
 		return
 	}
 	record, rest, err := Cut(u.Rest)
@@ -169,6 +193,20 @@ func (u *unpacker) record() {
 	u.Rest, u.out = rest, append(u.out, record...)
 	if record = u.out[len(u.out)-len(record):]; record.hasSummary() {
 		u.previous = head{append(u.previous.key[:0], record.Key()...), record.Summary()}
+	} else if record.Kind() == Name {
+		u.lastName = append(u.lastName[:0], record.Key()...)
+	}
+}
+
+func (u *unpacker) name() {
+	u.Bytes(1)
+	keyBytes := uint64(int64(len(u.lastName)) + u.Varint())
+	if keyBytes > maxFieldValue || HeaderBytes+keyBytes > uint64(cap(u.out)-len(u.out)) {
+		u.Fail()
+		return
+	}
+	if u.readKey(&u.lastName, int(keyBytes)); !u.Failed {
+		u.out = AppendName(u.out, u.lastName)
 	}
 }
 
@@ -185,13 +223,12 @@ func (u *unpacker) piece() {
 	summary.MaxTime = summary.MinTime + u.previous.span() + u.Varint()
 	keyBytes := uint64(int64(len(u.previous.key)) + u.Varint())
 
-	const most = 1<<16 - 1
 	room := uint64(cap(u.out) - len(u.out))
-	if max(bodyBytes, keyBytes, uint64(summary.Count)) > most || HeaderBytes+keyBytes+bodyBytes > room {
+	if max(bodyBytes, keyBytes, uint64(summary.Count)) > maxFieldValue || HeaderBytes+keyBytes+bodyBytes > room {
 		u.Fail()
 		return
 	}
-	u.readKey(int(keyBytes))
+	u.readKey(&u.previous.key, int(keyBytes))
 	body := u.Bytes(bodyBytes)
 	if u.Failed {
 		return
@@ -204,8 +241,8 @@ func (u *unpacker) piece() {
 }
 
 // readKey edits the previous key into the next.
-func (u *unpacker) readKey(size int) {
-	key, at := u.previous.key, 0
+func (u *unpacker) readKey(previous *series.Key, size int) {
+	key, at := *previous, 0
 	for at < size && !u.Failed {
 		same := u.Uvarint()
 		if same > uint64(len(key)-at) {
@@ -228,7 +265,7 @@ func (u *unpacker) readKey(size int) {
 		key = slices.Replace(key, at, at+fieldLen(key[at:]), field...)
 		at += len(field)
 	}
-	if u.previous.key = key[:at]; at != size {
+	if *previous = key[:at]; at != size {
 		u.Fail()
 	}
 }
