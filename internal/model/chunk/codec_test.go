@@ -62,6 +62,7 @@ func roundTrip(t testing.TB, e *Encoder, d *Decoder, s Samples) int {
 	}
 	requireVersion1(t, e, d, s)
 	compact(t, e, d, s, 1+s.Len()/3)
+	trimEachWay(t, e, d, encoded, s)
 	scaled, values, summary, err := d.DecodeScaled(encoded)
 	if err != nil || summary != want || !slices.EqualFunc(values, s.Values, sameBits) {
 		t.Fatalf("got %v, %+v, %v\nwant %v, %+v", values, summary, err, s, want)
@@ -324,8 +325,10 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("the three ways to decode give %v, %v and %v", err, fusedErr, aloneErr)
 		}
 		if err != nil {
+			_, _, _ = new(Encoder).AppendBetween(nil, encoded, everyMinute(3), everyMinute(130), new(Decoder)) // it must not panic
 			return
 		}
+		trimEachWay(t, new(Encoder), new(Decoder), encoded, s)
 		if !slices.IsSorted(s.Times) || len(slices.Compact(slices.Clone(s.Times))) < s.Len() {
 			t.Fatalf("times %v", s.Times)
 		}

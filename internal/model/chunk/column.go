@@ -129,18 +129,27 @@ func appendPacked(dst []byte, x []int64, width uint) []byte {
 }
 
 // readColumn fills x.
-func (r *reader) readColumn(x []int64) {
+func (r *reader) readColumn(x []int64) { r.readColumnBetween(x, 0, len(x)) }
+
+// readColumnBetween reads a column of len(x) integers, and fills x[first:last]. It may change the rest of x.
+func (r *reader) readColumnBetween(x []int64, first, last int) {
 	var origin, previous int64
 	unit := int64(r.uvarint())
 	if unit != noUnit {
 		origin = r.varint()
 	}
-	for rest := x; len(rest) > 0 && r.problem == ""; {
-		block := r.readBlock(rest, previous)
-		previous, rest = block[len(block)-1], rest[len(block):]
+	for at := 0; at < len(x) && r.problem == ""; {
+		if end := min(at+blockLen, len(x)); end <= first || at >= last {
+			if passed, isLine := r.passLine(previous, end-at); isLine {
+				previous, at = passed, end
+				continue
+			}
+		}
+		block := r.readBlock(x[at:], previous)
+		previous, at = block[len(block)-1], at+len(block)
 	}
 	if unit != noUnit {
-		vector.Stretch(x, origin, unit)
+		vector.Stretch(x[first:last], origin, unit)
 	}
 }
 
