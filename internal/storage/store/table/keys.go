@@ -88,7 +88,20 @@ func appendEdits(dst []byte, base, key series.Key) []byte {
 
 // applyEdits undoes appendEdits. It returns nil if they are malformed.
 func applyEdits(dst, base series.Key, edits []byte) series.Key {
-	for len(edits) > 0 {
+	// Most edits replace a few bytes by as many. Those are made in one copy of base, which saves two calls of memmove each.
+	dst = append(dst, base...)
+	copied, done := dst[len(dst)-len(base):], 0
+	for len(edits) >= 3 && edits[1] == edits[2] && edits[0]|edits[1] < 0x80 {
+		from, add := done+int(edits[0]), int(edits[2])
+		if from+add > len(copied) || 3+add > len(edits) {
+			return nil
+		}
+		for i, b := range edits[3 : 3+add] {
+			copied[from+i] = b
+		}
+		done, edits = from+add, edits[3+add:]
+	}
+	for dst, base = dst[:len(dst)-len(base)+done], base[done:]; len(edits) > 0; {
 		var same, skip, add int
 		if len(edits) >= 3 && edits[0]|edits[1]|edits[2] < 0x80 { // as in nearly every edit
 			same, skip, add, edits = int(edits[0]), int(edits[1]), int(edits[2]), edits[3:]

@@ -37,6 +37,9 @@ type Merged struct {
 	parts   []part // those with series left
 	current []part
 	through series.Key
+	// rival is the least of through and the keys of the parts that are not current, or nil if there is none.
+	// Most series are in one large part, which stays current until it gets there.
+	rival series.Key
 }
 
 type part struct {
@@ -64,6 +67,11 @@ func (m *Merged) Next() error {
 			return err
 		}
 	}
+	if len(m.current) == 1 {
+		if key := m.current[0].row.Key; key != nil && (m.rival == nil || bytes.Compare(key, m.rival) < 0) {
+			return nil
+		}
+	}
 	m.findLeast()
 	return nil
 }
@@ -86,21 +94,32 @@ func (m *Merged) Close() {
 // findLeast looks at every part. Parts are few, so a loser tree would not help.
 func (m *Merged) findLeast() {
 	m.parts = slices.DeleteFunc(m.parts, func(p part) bool { return p.row.Key == nil })
-	m.current = m.current[:0]
+	m.current, m.rival = m.current[:0], nil
 	for _, p := range m.parts {
-		order := -1
-		if len(m.current) > 0 {
-			order = bytes.Compare(p.row.Key, m.current[0].row.Key)
-		}
-		if order < 0 {
-			m.current = m.current[:0]
-		}
-		if order <= 0 {
+		if len(m.current) == 0 {
 			m.current = append(m.current, p)
+			continue
 		}
+		switch least := m.current[0].row.Key; bytes.Compare(p.row.Key, least) {
+		case -1:
+			m.current, m.rival = append(m.current[:0], p), least
+		case 0:
+			m.current = append(m.current, p)
+		default:
+			m.lowerRival(p.row.Key)
+		}
+	}
+	if len(m.through) > 0 {
+		m.lowerRival(m.through)
 	}
 	if len(m.current) > 0 && len(m.through) > 0 && bytes.Compare(m.current[0].row.Key, m.through) > 0 {
 		m.parts, m.current = m.parts[:0], m.current[:0]
+	}
+}
+
+func (m *Merged) lowerRival(key series.Key) {
+	if m.rival == nil || bytes.Compare(key, m.rival) < 0 {
+		m.rival = key
 	}
 }
 
