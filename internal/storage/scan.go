@@ -128,6 +128,19 @@ func (s *scan) Next() (stream.Record, error) {
 	}
 }
 
+// Fill implements stream.Filler. A costly filter must be followed record by record.
+func (s *scan) Fill(dst []byte) stream.Batch {
+	if s.costly || s.req.Archive.HasFetched() {
+		return stream.Batch{Bytes: dst}
+	}
+	batch := stream.Fill(s.source, dst)
+	if s.ctx.Err() != nil {
+		return stream.Batch{Bytes: dst} // the source may have passed over series
+	}
+	s.samples += batch.Samples
+	return batch
+}
+
 func (s *scan) awaitArchive() (err error) {
 	s.lent.Release()
 	s.memory.Release()

@@ -46,13 +46,14 @@ const (
 	queueDepth = 4
 	// maxDelay is how long a record may wait for others to fill its frame.
 	maxDelay = 80 * time.Millisecond
+	// clockRecords is how many records are put between two looks at the clock.
+	clockRecords = 8
 )
 
 // KeyBytes returns what keeping a cursor at record costs beyond a stream's floor,
 // which covers usual keys. Each holder of a cursor has at most two copies.
 func KeyBytes(record stream.Record) int {
-	const usual = 512
-	return 2 * max(0, len(record.Key())-usual)
+	return 2 * max(0, len(record.Key())-stream.UsualKeyBytes)
 }
 
 // A Pump moves one stream's records from a source to an outlet. It runs on one
@@ -67,6 +68,7 @@ type Pump struct {
 	// rest is what has not been put in a frame yet. It is all the state that the stream has.
 	rest   stream.Request
 	source stream.Source // nil while parked
+	filler stream.Filler // source, if it is one
 
 	opened, sliceEnd time.Time // of the source; sliceEnd is zero until the source has moved the cursor
 	reviewed         time.Time
@@ -79,7 +81,7 @@ type Pump struct {
 	begun              time.Time     // of frame, or of the silence since the last one
 	starved            time.Duration
 	started            bool
-	records            uint // put so far
+	records            uint // put since the last look at the clock
 
 	oneCore bool
 	copier  copier
@@ -148,6 +150,7 @@ func (p *Pump) run(open Opener) error {
 				return err
 			}
 			p.source, p.opened, p.sliceEnd = stream.Checked(source, rest.After, !p.defers), time.Now(), time.Time{}
+			p.filler, _ = p.source.(stream.Filler)
 		}
 		record, err := p.source.Next()
 		switch {
@@ -158,10 +161,12 @@ func (p *Pump) run(open Opener) error {
 		case record.Kind() == stream.Progress:
 			err = p.progress(record)
 		default:
-			isEdit := record.Kind() == stream.Edit // put may park the source, which owns the record
-			err = p.put(record)
+			kind := record.Kind() // put may park the source, which owns the record
+			if err = p.put(record); err == nil && (kind == stream.Piece || kind == stream.Digest) {
+				p.fill()
+			}
 			p.flushIfDue()
-			if !isEdit && p.mustYield() {
+			if kind != stream.Edit && p.mustYield() {
 				p.Flush()
 				p.closeSource()
 			}
@@ -200,10 +205,24 @@ func (p *Pump) put(record stream.Record) error {
 	return nil
 }
 
+// fill lets a source that is a stream.Filler write its next records straight into the frame.
+func (p *Pump) fill() {
+	if p.filler == nil {
+		return
+	}
+	if batch := p.filler.Fill(p.frame.Bytes); batch.Last != nil {
+		p.frame.Bytes, p.last = batch.Bytes, batch.Last
+		p.records = clockRecords
+	}
+}
+
 // flushIfDue sends a frame that a slow source has not filled in time. The parent judges the source by its frames,
 // and a spare has to make again whatever is not sent. Only some calls read the clock.
 func (p *Pump) flushIfDue() {
-	if p.records++; p.records%8 == 0 && time.Since(p.begun) >= maxDelay {
+	if p.records++; p.records < clockRecords {
+		return
+	}
+	if p.records = 0; time.Since(p.begun) >= maxDelay {
 		p.Flush()
 	}
 }
@@ -345,6 +364,6 @@ func (p *Pump) borrow(total int) bool {
 func (p *Pump) closeSource() {
 	if p.source != nil {
 		p.source.Close()
-		p.source = nil
+		p.source, p.filler = nil, nil
 	}
 }

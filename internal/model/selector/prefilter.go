@@ -62,6 +62,9 @@ func (p *Prefilter) Confirm(key series.Key) bool {
 	return true
 }
 
+// HasGuessed reports whether the allowance has run out at some time, so that Confirm has work to do.
+func (p *Prefilter) HasGuessed() bool { return p.guessed }
+
 // IsExact reports whether p.Filter has so far picked just what its selectors do. It picks
 // more once the allowance has run out, and less once the context of WithContext has ended.
 func (p *Prefilter) IsExact() bool {

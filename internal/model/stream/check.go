@@ -20,31 +20,53 @@ type checked struct {
 	cursor series.Cursor
 	expire bool
 	lent   Record
+	err    error // that Fill has found
 }
 
 func (c *checked) Next() (Record, error) {
 	invariants.Poison(c.lent)
+	if c.err != nil {
+		return nil, c.err
+	}
 	record, err := c.source.Next()
-	if err != nil {
+	if err != nil || record.Kind() == Edit {
+		return record, err
+	}
+	if err := c.follow(record); err != nil {
 		return nil, err
-	}
-	if record.Kind() == Edit {
-		return record, nil
-	}
-	if kind := record.Kind(); kind != Progress && kind != Gap {
-		if first := record.First(); c.cursor.Covers(first) {
-			return nil, fault.New(fault.Internal, "out of order: %.60q at %d follows %.60q at %d",
-				[]byte(first.Key), first.Time, []byte(c.cursor.Key), c.cursor.Time)
-		}
-	}
-	if record.Kind() != Gap && !c.cursor.Covers(record.Position()) {
-		c.cursor.Set(record.Position())
 	}
 	if !c.expire {
 		return record, nil
 	}
 	c.lent = append(c.lent[:0], record...)
 	return c.lent, nil
+}
+
+// Fill implements Filler.
+func (c *checked) Fill(dst []byte) Batch {
+	batch := Fill(c.source, dst)
+	for record, err := range All(batch.Bytes[len(dst):]) {
+		if c.err = err; err == nil {
+			c.err = c.follow(record)
+		}
+		if c.err != nil {
+			return Batch{Bytes: dst}
+		}
+	}
+	return batch
+}
+
+func (c *checked) follow(record Record) error {
+	if kind := record.Kind(); kind != Progress && kind != Gap {
+		if first := record.First(); c.cursor.Covers(first) {
+			return fault.New(fault.Internal, "out of order: %.60q at %d follows %.60q at %d",
+				[]byte(first.Key), first.Time, []byte(c.cursor.Key), c.cursor.Time)
+		}
+	}
+	if record.Kind() != Gap && !c.cursor.Covers(record.Position()) {
+		c.cursor.Set(record.Position())
+	}
+	return nil
 }
 
 func (c *checked) Close() {

@@ -36,6 +36,9 @@ const (
 	Edit
 	// Tallied answers a request with a Tally. Its key stands for its shard, and is no series.
 	Tallied
+	// Blocks stands for a run of Digest records, and has the position of the last. Its count is that of the digests.
+	// Only a witness sends one, if Request.BlocksAfter allows it, and it goes no further than the leaf.
+	Blocks
 )
 
 // A Record is one element of a stream, in the form that it has on the wire, so
@@ -104,19 +107,32 @@ func instant(t int64) chunk.Summary { return chunk.Summary{MinTime: t, MaxTime: 
 func appendRecord(dst []byte, kind Kind, key series.Key, s chunk.Summary, body []byte) Record {
 	// The header is made in place. A copy of it would wait for these narrow stores.
 	dst = slices.Grow(dst, HeaderBytes+len(key)+len(body))[:len(dst)+HeaderBytes]
-	header := (*[HeaderBytes]byte)(dst[len(dst)-HeaderBytes:])
+	putHeader((*[HeaderBytes]byte)(dst[len(dst)-HeaderBytes:]), kind, len(key), s, len(body))
+	return append(append(dst, key...), body...)
+}
+
+// BeginRecord appends the start of a Piece or a Digest to dst. The caller appends the chunk, if any, and then calls Finish.
+func BeginRecord(dst []byte, key series.Key) []byte {
+	return append(slices.Grow(dst, HeaderBytes+len(key))[:len(dst)+HeaderBytes], key...)
+}
+
+// Finish completes a record that BeginRecord has begun for key.
+func (r Record) Finish(kind Kind, key series.Key, summary chunk.Summary) {
+	putHeader((*[HeaderBytes]byte)(r), kind, len(key), summary, len(r)-HeaderBytes-len(key))
+}
+
+func putHeader(header *[HeaderBytes]byte, kind Kind, keyBytes int, s chunk.Summary, bodyBytes int) {
 	header[atKind], header[atContested] = byte(kind), 0
 	if s.Contested {
 		header[atContested] = 1
 	}
-	le.PutUint16(header[atBodyLen:], uint16(len(body)))
+	le.PutUint16(header[atBodyLen:], uint16(bodyBytes))
 	le.PutUint16(header[atCount:], uint16(s.Count))
-	le.PutUint16(header[atKeyLen:], uint16(len(key)))
+	le.PutUint16(header[atKeyLen:], uint16(keyBytes))
 	le.PutUint64(header[atMinTime:], uint64(s.MinTime))
 	le.PutUint64(header[atMaxTime:], uint64(s.MaxTime))
 	le.PutUint64(header[atSum:], s.Sum)
 	le.PutUint64(header[atNaNSum:], s.NaNSum)
-	return append(append(dst, key...), body...)
 }
 
 var errMalformed = errors.New("malformed record")
@@ -129,10 +145,21 @@ func Cut(records []byte) (first Record, rest []byte, err error) {
 	r := Record(records)
 	body := int(le.Uint16(r[atBodyLen:]))
 	size := r.keyEnd() + body
-	if kind := r.Kind(); size > len(records) || kind < Piece || kind > Tallied || kind == Gap && body != 4 {
+	if kind := r.Kind(); size > len(records) || kind != Piece && !isWellFormed(kind, body) {
 		return nil, nil, errMalformed
 	}
 	return r[:size], records[size:], nil
+}
+
+func isWellFormed(kind Kind, bodyBytes int) bool {
+	switch kind {
+	case Gap:
+		return bodyBytes == 4
+	case Blocks:
+		return bodyBytes > 0 && bodyBytes%blockBytes == 0
+	default:
+		return Piece <= kind && kind < Blocks
+	}
 }
 
 // All yields each of a run of records. A malformed one ends it, with an error.

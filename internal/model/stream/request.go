@@ -82,6 +82,10 @@ type Request struct {
 	// it is right, the replica sends no Edit record, and an empty result needs no frame.
 	KnownEdit uint64 `cbor:"21,keyasint,omitzero"`
 
+	// BlocksAfter, if above 0, lets a replica that is asked for Digests send Blocks records once it has sent so many digests.
+	// Only a leaf sets it. It only advises, so the leaf leaves it out for a node of release 94bc2de8, which would refuse it.
+	BlocksAfter int `cbor:"90,keyasint,omitzero"`
+
 	// The query tiers handle the fields below. Storage never sees them set.
 
 	// Shards lists the shards to read, in rising order. Nil means all.

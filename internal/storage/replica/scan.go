@@ -151,14 +151,29 @@ func (s *scan) Next() (stream.Record, error) {
 	if err = cmp.Or(s.checkCut(), err); err != nil {
 		return nil, unavailable(err)
 	}
-	if record.Kind() == stream.Digest { // its reader would take the data from here, were there no copy
-		s.unnoted += record.Summary().Count * usualSampleBytes
+	s.note(record.Kind(), len(record), record.Summary().Count)
+	return record, nil
+}
+
+// Fill implements stream.Filler.
+func (s *scan) Fill(dst []byte) stream.Batch {
+	batch := stream.Fill(s.Source, dst)
+	if batch.Last == nil || s.checkCut() != nil { // a cut is never undone, so Next fails too
+		return stream.Batch{Bytes: dst}
 	}
-	if s.unnoted += len(record); s.unnoted >= largeScanBytes {
+	s.note(batch.Last.Kind(), len(batch.Bytes)-len(dst), batch.Samples)
+	return batch
+}
+
+// note counts some records of one kind.
+func (s *scan) note(kind stream.Kind, bytes, samples int) {
+	if kind == stream.Digest { // its reader would take the data from here, were there no copy
+		bytes += samples * usualSampleBytes
+	}
+	if s.unnoted += bytes; s.unnoted >= largeScanBytes {
 		s.lender.NoteScanned(s.unnoted * s.machineNodes)
 		s.unnoted = 0
 	}
-	return record, nil
 }
 
 // unavailable turns the store's failures into those on which a caller tries another replica.

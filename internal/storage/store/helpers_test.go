@@ -183,7 +183,7 @@ func drain(source stream.Source, err error) (records []stream.Record, _ error) {
 		return nil, err
 	}
 	defer source.Close()
-	for {
+	for source = (&filling{Source: source}); ; {
 		record, err := source.Next()
 		if errors.Is(err, io.EOF) {
 			return records, nil
@@ -195,6 +195,27 @@ func drain(source stream.Source, err error) (records []stream.Record, _ error) {
 			records = append(records, slices.Clone(record))
 		}
 	}
+}
+
+// A filling reads a source as a pump does: it lets the source fill a frame after each piece or digest. The frames have many sizes.
+type filling struct {
+	stream.Source
+	frames int
+	unread []byte
+}
+
+func (f *filling) Next() (record stream.Record, err error) {
+	if len(f.unread) > 0 {
+		record, f.unread, err = stream.Cut(f.unread)
+		return record, err
+	}
+	if record, err = f.Source.Next(); err != nil || record.Kind() != stream.Piece && record.Kind() != stream.Digest {
+		return record, err
+	}
+	f.frames++
+	record = slices.Clone(record)
+	f.unread = stream.Fill(f.Source, make([]byte, 0, 64<<10>>(f.frames*3%11))).Bytes
+	return record, nil
 }
 
 // A model is what a store should hold: for each key, the bits of the value at each time.

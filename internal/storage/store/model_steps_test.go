@@ -296,3 +296,8 @@ func (s *interrupted) Next() (stream.Record, error) {
 	s.interrupt()
 	return s.Source.Next()
 }
+
+func (s *interrupted) Fill(dst []byte) stream.Batch {
+	s.interrupt()
+	return stream.Fill(s.Source, dst)
+}

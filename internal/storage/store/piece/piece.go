@@ -21,8 +21,8 @@ const (
 
 // Past these limits, encoding a piece anew is cheaper than having it decoded in parts.
 const (
-	maxJoinedParts = 32
-	maxJoinedBytes = 32 << 10
+	MaxJoinedParts = 32
+	MaxJoinedBytes = 32 << 10
 )
 
 // A Piece is a run of one series' samples that fits one chunk.
@@ -71,14 +71,17 @@ func (u *Union) joinFragments(start, end int64, form Form) (_ Piece, parts int, 
 		}
 		next := &u.picked[i]
 		apart := next.MaxTime < rival && (parts == 0 || next.MinTime > sum.MaxTime)
-		cut := next.MinTime < start || next.MaxTime > limit
-		if !apart || sum.Count+next.Count > chunk.MaxSamples || form == Joined && parts == maxJoinedParts {
+		if !apart || sum.Count+next.Count > chunk.MaxSamples || form == Joined && parts == MaxJoinedParts {
 			return Piece{}, 0, errNotJoinable
 		}
-		if err := u.join(&sum, i, cut, Range{start, limit}, form); err != nil {
+		var kept chunk.Summary
+		if u.encoded, kept, err = u.codec.AppendPart(u.encoded, u.current[i], *next, Range{start, limit}, form); err != nil {
 			return Piece{}, 0, err
 		}
-		if len(u.encoded) > maxJoinedBytes {
+		if kept.Count > 0 {
+			sum.Join(kept)
+		}
+		if len(u.encoded) > MaxJoinedBytes {
 			return Piece{}, 0, errNotJoinable
 		}
 		if next.MaxTime >= end {
@@ -88,26 +91,6 @@ func (u *Union) joinFragments(start, end int64, form Form) (_ Piece, parts int, 
 			return Piece{}, 0, err
 		}
 	}
-}
-
-// join adds a layer's picked fragment to the piece. One that the span cuts is decoded, and encoded anew.
-func (u *Union) join(sum *chunk.Summary, layer int, cut bool, span Range, form Form) (err error) {
-	if !cut {
-		sum.Join(u.picked[layer])
-		if form != Summarized {
-			u.encoded, err = u.current[layer].AppendEncoded(u.encoded, &u.codec)
-		}
-		return err
-	}
-	s, err := u.current[layer].Samples(&u.codec)
-	if s = s.Between(span.Start, span.End); err != nil || s.Len() == 0 {
-		return err
-	}
-	sum.Join(s.Summarize())
-	if form != Summarized {
-		u.encoded = u.codec.Append(u.encoded, s)
-	}
-	return nil
 }
 
 // pick picks each layer's fragment at start. It returns the last time that the piece there may hold.

@@ -38,5 +38,8 @@ type Union struct {
 	merged, spare chunk.Samples
 }
 
+// Codec returns the union's scratch memory, for use between its calls.
+func (u *Union) Codec() *Codec { return &u.codec }
+
 // Focus turns to another series.
 func (u *Union) Focus(layers []Layer) { u.current = layers }

@@ -48,6 +48,7 @@ type Reader struct {
 	Masks     []*piece.Mask // the first masked are in use
 	Masked    int
 	scratch   *piece.MaskScratch // made with the first mask
+	joiner    *Joiner            // made when it is first needed
 }
 
 // A focusedSeries is what a reader was last turned to.
@@ -116,6 +117,9 @@ func (r *Reader) Close() {
 	r.Cursors.Close()
 	r.Union.Focus(nil)
 	idleUnions.Put(r.Union)
+	if r.joiner != nil {
+		r.joiner.close()
+	}
 	*r = Reader{}
 }
 
@@ -161,15 +165,21 @@ func (r *Reader) Focus(key series.Key, number uint64, span piece.Range) {
 		c.Focus(key, number)
 	}
 	for _, m := range r.Memtables {
-		m.Mu.RLock()
-		m.layers = nil
-		if m.Samples.Times.Overlaps(r.span) {
-			m.layers = m.Samples.Load(number, &m.loaded)
-		}
-		m.Mu.RUnlock()
+		m.load(number, r.span)
 	}
 	r.window, r.emptyFrom = -1, math.MaxInt64
 	r.enter(span.Start)
+}
+
+// load sets and returns the layers of a series, unless the memtable has nothing in span.
+func (m *memtableReader) load(number uint64, span piece.Range) []piece.Layer {
+	m.Mu.RLock()
+	m.layers = nil
+	if m.Samples.Times.Overlaps(span) {
+		m.layers = m.Samples.Load(number, &m.loaded)
+	}
+	m.Mu.RUnlock()
+	return m.layers
 }
 
 // enter gives the union the layers of the window that t lies in, and returns its end.
@@ -273,10 +283,14 @@ func (f *SegmentReader) mayHold(number uint64) bool { return f.NumberRange().Has
 
 // Focus turns the segment's cursor to a series, and returns the cursor.
 func (f *SegmentReader) Focus(key series.Key, number uint64) *segment.Cursor {
+	f.cursor().Focus(key, number)
+	return f.Cursor
+}
+
+func (f *SegmentReader) cursor() *segment.Cursor {
 	if f.Cursor == nil {
 		f.Cursor = f.Pool.Cursor(f.Open(), f.ReadAhead)
 	}
-	f.Cursor.Focus(key, number)
 	return f.Cursor
 }
 

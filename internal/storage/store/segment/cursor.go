@@ -3,7 +3,6 @@ package segment
 import (
 	"bytes"
 	"math"
-	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -92,7 +91,7 @@ func (c *Cursor) At(t int64) (chunk.Summary, error) {
 	}
 	c.passed = t
 	for c.picked.row < c.page.rows && c.page.number(c.picked) == c.number {
-		if c.summary = c.page.summary(c.picked); c.summary.MaxTime >= t {
+		if c.page.readSummary(c.picked, &c.summary); c.summary.MaxTime >= t {
 			return c.summary, nil
 		}
 		c.picked = c.page.skip(c.number, c.page.next(c.picked), t)
@@ -218,10 +217,21 @@ func (c *Cursor) AppendEncoded(dst []byte, _ *piece.Codec) ([]byte, error) {
 	if c.page.isRemote(c.picked) {
 		return c.appendRemote(dst)
 	}
-	block := c.page.chunk(c.picked)
-	dst = slices.Grow(dst, int(block.Size))
-	data, err := c.chunks.Read(block, dst[len(dst):])
-	return dst[:len(dst)+len(data)], err
+	return c.AppendChunk(dst, c.page.chunk(c.picked))
+}
+
+// AppendTrimmed implements piece.Trimmer.
+func (c *Cursor) AppendTrimmed(dst []byte, span piece.Range, form piece.Form, codec *piece.Codec) (_ []byte, s chunk.Summary, err error) {
+	if c.file.Origin != nil {
+		return codec.AppendDecoded(dst, c, span, form)
+	}
+	if codec.Buffer, err = c.AppendEncoded(codec.Buffer[:0], codec); err != nil {
+		return dst, s, err
+	}
+	if dst, s, err = codec.AppendTrimmed(dst, codec.Buffer, span, form); err != nil {
+		return dst, s, c.malformed("chunk")
+	}
+	return dst, s, nil
 }
 
 // Samples implements piece.Layer.

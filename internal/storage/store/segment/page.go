@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"kestrelgrid.example/sluice/internal/base/varint"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
@@ -123,38 +124,39 @@ func (p *page) maxTime(at place) int64 {
 	return int64(le.Uint64(p.data[2:])) + difference
 }
 
-func (p *page) summary(at place) chunk.Summary {
-	s, _ := p.cutSummary(at)
+func (p *page) summary(at place) (s chunk.Summary) {
+	p.readSummary(at, &s)
 	return s
 }
 
 // maxGap finds the byte for it by the length of what follows the summary. Earlier releases neither write nor read that.
 func (p *page) maxGap(at place) int64 {
-	_, rest := p.cutSummary(at)
+	rest := p.readSummary(at, new(chunk.Summary))
 	if own := len(rest) - len(p.data[p.next(at).details:]); own%addressBytes != 1 {
 		return chunk.Window
 	}
 	return int64(rest[0]) * gapUnit
 }
 
-// cutSummary also returns the rest of the page.
-func (p *page) cutSummary(at place) (s chunk.Summary, rest []byte) {
+// readSummary sets s, and returns the rest of the page.
+func (p *page) readSummary(at place, s *chunk.Summary) (rest []byte) {
 	details := p.data[at.details+4:]
-	s = chunk.Summary{Sum: le.Uint64(details)}
-	details = details[8:]
-	difference, n := binary.Varint(details)
-	details = details[max(n, 0):]
-	duration, n := binary.Uvarint(details)
-	details = details[max(n, 0):]
-	count, n := binary.Uvarint(details)
-	details = details[max(n, 0):]
-	s.MaxTime = int64(le.Uint64(p.data[2:])) + difference
+	s.Sum, details = le.Uint64(details), details[8:]
+	difference, details := cutUvarint(details)
+	duration, details := cutUvarint(details)
+	count, details := cutUvarint(details)
+	s.MaxTime = int64(le.Uint64(p.data[2:])) + varint.Unzigzag(difference)
 	s.MinTime = s.MaxTime - int64(duration)
-	s.Count, s.Contested = int(count>>2), count&isContested != 0
+	s.Count, s.Contested, s.NaNSum = int(count>>2), count&isContested != 0, 0
 	if count&hasNaNSum != 0 && len(details) >= 8 {
 		s.NaNSum, details = le.Uint64(details), details[8:]
 	}
-	return s, details
+	return details
+}
+
+func cutUvarint(src []byte) (value uint64, rest []byte) {
+	value, n := varint.Read(src)
+	return value, src[max(n, 0):]
 }
 
 // A draft is a page being filled.
