@@ -20,6 +20,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/offload"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/stub"
 )
@@ -31,7 +32,7 @@ const reviewEvery = 10 * time.Minute
 type Replica interface {
 	// ReadyStore fails while the store may be far behind or about to be replaced, or a peer could not read a stub.
 	ReadyStore() (*store.Store, error)
-	Archived() store.Archived
+	Archived() offload.Archived
 	// SetLacksArchive says whether the replica may be unable to read archived days, or to attach any.
 	SetLacksArchive(bool)
 	// SetAudited says why the stubs of a store keep the replica from being ready, or with nil that they don't.
@@ -160,7 +161,7 @@ func (a *Archiver) review(ctx context.Context, s *store.Store, now occasion) (fa
 				badBackup, _ = errors.AsType[*badBackupError](err)
 			}
 			failure = cmp.Or(failure, fmt.Errorf("%s: %w", catalog.Date(day.Start), err))
-			if errors.Is(err, store.ErrTooManyStubs) {
+			if errors.Is(err, offload.ErrTooManyStubs) {
 				continue
 			}
 			if _, _, err := a.Catalog.Head(ctx); err != nil {
@@ -182,13 +183,13 @@ func (a *Archiver) findDue(ctx context.Context, s *store.Store, now occasion) (_
 		}
 	}
 	days := slices.DeleteFunc(manifest.Days, func(d catalog.Day) bool { return d.Start >= now.firstLocal || !d.ReadBack })
-	for _, start := range slices.Compact(slices.Sorted(maps.Values(s.Archived().Sources))) {
+	for _, start := range slices.Compact(slices.Sorted(maps.Values(s.Offload.Archived().Sources))) {
 		if start >= now.firstLocal {
 			days = append(days, catalog.Day{Start: start})
 		}
 	}
 	slices.Reverse(days)
-	return slices.DeleteFunc(days, func(d catalog.Day) bool { return !s.NeedsArchiving(inStore(d)) }), nil
+	return slices.DeleteFunc(days, func(d catalog.Day) bool { return !s.Offload.NeedsArchiving(inStore(d)) }), nil
 }
 
 func inStore(d catalog.Day) stub.ArchivedDay {
@@ -196,17 +197,19 @@ func inStore(d catalog.Day) stub.ArchivedDay {
 }
 
 func (a *Archiver) move(ctx context.Context, s *store.Store, day catalog.Day) error {
-	if err := s.CheckRoomFor(inStore(day)); err != nil {
+	if err := s.Offload.CheckRoomFor(inStore(day)); err != nil {
 		return err
 	}
-	files, release, err := a.openDay(ctx, s, day, func(bytes int64) (*flow.Reservation, error) { return a.awaitMemory(ctx, s.ArchiveBytes()+bytes) })
+	files, release, err := a.openDay(ctx, s, day, func(bytes int64) (*flow.Reservation, error) {
+		return a.awaitMemory(ctx, s.Offload.ArchiveBytes()+bytes)
+	})
 	badReads := a.Checks.BadReads.Load()
 	if err == nil {
 		defer release()
-		err = s.Archive(ctx, inStore(day), files)
+		err = s.Offload.Archive(ctx, inStore(day), files)
 	}
 	if err != nil && day.List != "" && (catalog.IsUnusable(err) || a.Checks.BadReads.Load() > badReads) {
-		return &badBackupError{day.Start, slices.Contains(slices.Collect(maps.Values(s.Archived().Sources)), day.Start), err}
+		return &badBackupError{day.Start, slices.Contains(slices.Collect(maps.Values(s.Offload.Archived().Sources)), day.Start), err}
 	}
 	return err
 }

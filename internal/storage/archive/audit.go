@@ -76,7 +76,7 @@ func (a *Auditor) Run(ctx context.Context) {
 
 // audit returns why the replica must not be ready, if so.
 func (a *Auditor) audit(ctx context.Context) error {
-	sources := a.store.Archived().Sources
+	sources := a.store.Offload.Archived().Sources
 	a.askArchive(ctx, sources)
 	var dangling, unknown []string
 	for _, source := range slices.Sorted(maps.Keys(sources)) {

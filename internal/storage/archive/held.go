@@ -74,7 +74,7 @@ func (a *Archiver) lists(s *store.Store) (lists []string) {
 			lists = append(lists, day.List)
 		}
 	}
-	return slices.AppendSeq(lists, maps.Keys(s.Archived().Sources))
+	return slices.AppendSeq(lists, maps.Keys(s.Offload.Archived().Sources))
 }
 
 // Held returns the lists whose files the cluster reads, or may be about to. It fails with the reason fault.ReplicaAway unless

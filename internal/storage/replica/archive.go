@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/archive"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/offload"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/stub"
 )
@@ -57,7 +58,7 @@ func (r *Replica) stubFailure(s *store.Store) error {
 	if last := r.audit.Load(); last != nil && last.store == s {
 		return last.failure
 	}
-	if len(s.Archived().Sources) > 0 {
+	if len(s.Offload.Archived().Sources) > 0 {
 		return errUnaudited
 	}
 	return nil
@@ -102,10 +103,12 @@ func answersOf[T any](asked []T, ask func(T) ([]byte, error)) iter.Seq[[]byte] {
 }
 
 // Archived implements archive.Replica.
-func (r *Replica) Archived() store.Archived { return r.session.Load().store.Load().Archived() }
+func (r *Replica) Archived() offload.Archived {
+	return r.session.Load().store.Load().Offload.Archived()
+}
 
 // StubScanBytes is that of the store.
-func (r *Replica) StubScanBytes() int64 { return r.session.Load().store.Load().StubScanBytes() }
+func (r *Replica) StubScanBytes() int64 { return r.session.Load().store.Load().Offload.StubScanBytes() }
 
 // Leads implements archive.Replica.
 func (r *Replica) Leads(shard int) (wire.Edit, bool) {

@@ -70,12 +70,12 @@ func (s *session) expire() {
 // sweep makes a leader drop the series that deletions and retention have left without samples.
 func (s *session) sweep() {
 	source := s.store.Load()
-	if s.sweeping.IsRunning() || !s.rounds.current || !source.SweepDue() {
+	if s.sweeping.IsRunning() || !s.rounds.current || !source.Sweeper.IsDue() {
 		return
 	}
 	term := s.rounds.term
 	s.Start(&s.sweeping, "a sweep", func() error {
-		return source.Sweep(s.Ctx, func(ctx context.Context, command []byte) error {
+		return source.Sweeper.Run(s.Ctx, func(ctx context.Context, command []byte) error {
 			return s.proposeOwn(ctx, term, command)
 		})
 	})

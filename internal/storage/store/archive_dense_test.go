@@ -42,15 +42,15 @@ func (a *archivedStore) judgeLate(items ...write) *verdict.Verdict {
 func TestLateSamplesFetchOnlyTheirChunks(t *testing.T) {
 	a := newDenseArchivedStore(t, 1<<30)
 	v := a.judgeLate(write{numbered(0), evenly(epoch+180*minute+7, 1080*minute, 2, 1)})
-	if v.Deferred > 0 || len(v.Refusals) > 0 || a.Bytes.Load() > a.Archived().Bytes/10 {
-		t.Errorf("%d of %d bytes were fetched; %d items are deferred, and the refusals are %+v", a.Bytes.Load(), a.Archived().Bytes, v.Deferred, v.Refusals)
+	if v.Deferred > 0 || len(v.Refusals) > 0 || a.Bytes.Load() > a.Offload.Archived().Bytes/10 {
+		t.Errorf("%d of %d bytes were fetched; %d items are deferred, and the refusals are %+v", a.Bytes.Load(), a.Offload.Archived().Bytes, v.Deferred, v.Refusals)
 	}
 }
 
 func TestAnItemMayLieInMoreChunksThanABatchHolds(t *testing.T) {
 	a := newDenseArchivedStore(t, 1<<20)
-	if a.ledger.Limit(flow.Archive) >= a.Archived().Bytes {
-		t.Fatalf("the day's %d bytes fit one batch", a.Archived().Bytes)
+	if a.ledger.Limit(flow.Archive) >= a.Offload.Archived().Bytes {
+		t.Fatalf("the day's %d bytes fit one batch", a.Offload.Archived().Bytes)
 	}
 	late := evenly(epoch+1000, 10*minute+500, 143, 1) // every other one meets a saved sample
 	for i := 0; i < late.Len(); i += 4 {

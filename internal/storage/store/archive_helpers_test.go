@@ -128,7 +128,7 @@ func (a *testArchive) archive(t testing.TB, m model, days int64, stores ...*Stor
 	for d := range days {
 		published := a.backUp(m, epoch+d*day, 1)
 		for _, s := range stores {
-			check(t, s.Archive(t.Context(), published.ArchivedDay, published.files()))
+			check(t, s.Offload.Archive(t.Context(), published.ArchivedDay, published.files()))
 		}
 	}
 }

@@ -70,9 +70,9 @@ func TestNoDayComesBackToAFullDisk(t *testing.T) {
 		a := justFull(t, func(a *archivedStore) {
 			a.saveNoise(10, epoch+day, 48)
 			small := a.backUp(a.model, epoch+day, 1)
-			check(t, a.Archive(t.Context(), small.ArchivedDay, small.files()))
+			check(t, a.Offload.Archive(t.Context(), small.ArchivedDay, small.files()))
 		})
-		if err := a.Archive(t.Context(), stub.ArchivedDay{Start: epoch + day}, stub.DayFiles{}); !errors.Is(err, ErrFull) {
+		if err := a.Offload.Archive(t.Context(), stub.ArchivedDay{Start: epoch + day}, stub.DayFiles{}); !errors.Is(err, ErrFull) {
 			t.Errorf("fetching a day back gives %v", err)
 		}
 	})

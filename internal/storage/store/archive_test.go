@@ -76,7 +76,7 @@ func TestAChangeSinceTheBackupOutlivesArchiving(t *testing.T) {
 			a := newArchivedStore(t, 20, 1, 1<<30)
 			old := a.backUp(a.model, epoch, 1)
 			change(a)
-			check(t, a.Archive(t.Context(), old.ArchivedDay, old.files()))
+			check(t, a.Offload.Archive(t.Context(), old.ArchivedDay, old.files()))
 			holds(t, a.Store, a.model)
 			if stubs := a.versions.Current().Segments; len(stubs) != 1 || stubs[0].Size*4 > stubs[0].RemoteBytes {
 				t.Errorf("the other series are not left to the archive: %+v", stubs[0])
@@ -99,17 +99,17 @@ func TestANewBackupTakesLateSamplesWithoutAFetch(t *testing.T) {
 	saveOne(a.model, epoch+1, 5, false, a.Store)
 	a.objects.Clear()
 	before, checked := a.Requests.Load(), a.checkedBytes.Load()
-	if a.archive(t, a.model, 1, a.Store); a.Requests.Load() > before || len(a.Archived().Sources) != 1 {
-		t.Errorf("it has made %d requests, and reads %v", a.Requests.Load()-before, a.Archived().Sources)
+	if a.archive(t, a.model, 1, a.Store); a.Requests.Load() > before || len(a.Offload.Archived().Sources) != 1 {
+		t.Errorf("it has made %d requests, and reads %v", a.Requests.Load()-before, a.Offload.Archived().Sources)
 	}
-	if read := a.checkedBytes.Load() - checked; read != a.Archived().Bytes {
-		t.Errorf("it has read %d bytes to check a new file of %d", read, a.Archived().Bytes)
+	if read := a.checkedBytes.Load() - checked; read != a.Offload.Archived().Bytes {
+		t.Errorf("it has read %d bytes to check a new file of %d", read, a.Offload.Archived().Bytes)
 	}
 	holds(t, a.Store, a.model)
 
 	// A backup that only adds a patch has nothing else read, by either client.
 	whole := a.backUp(a.model, epoch, 1)
-	check(t, a.Archive(t.Context(), whole.ArchivedDay, whole.files()))
+	check(t, a.Offload.Archive(t.Context(), whole.ArchivedDay, whole.files()))
 	saveOne(a.model, epoch+2, 5, false, a.Store)
 	patched := a.backUp(a.model, epoch, len(whole.series))
 	var patchBytes int64
@@ -121,7 +121,7 @@ func TestANewBackupTakesLateSamplesWithoutAFetch(t *testing.T) {
 		}
 	}
 	before = a.Bytes.Load() + a.checkedBytes.Load()
-	check(t, a.Archive(t.Context(), patched.ArchivedDay, patched.files()))
+	check(t, a.Offload.Archive(t.Context(), patched.ArchivedDay, patched.files()))
 	if read := a.Bytes.Load() + a.checkedBytes.Load() - before; read != patchBytes {
 		t.Errorf("it has read %d bytes for a patch of %d", read, patchBytes)
 	}
@@ -136,7 +136,7 @@ func TestADeadArchiveFailsOnlyWhatNeedsAChunk(t *testing.T) {
 	saveMinute(t, a.Store, a.model, 0, 40, epoch+3*day)
 	saveMinute(t, a.Store, a.model, 0, 40, epoch+day-1) // after each chunk's last sample
 	flush(t, a.Store)
-	check(t, sweep(a.Store))
+	check(t, runSweep(a.Store))
 	scrubAll(t, a.Store)
 	must(a.Repair.Tally(t.Context(), &repair.Slice{End: series.MaxTime}, 0))
 	for _, content := range []stream.Content{stream.Digests, stream.Keys, stream.LabelValues} {
@@ -150,12 +150,12 @@ func TestADeadArchiveFailsOnlyWhatNeedsAChunk(t *testing.T) {
 
 func TestACutAndRetentionFetchNothing(t *testing.T) {
 	a := newArchivedStore(t, 60, 3, 1<<30)
-	before := a.Archived().Bytes
+	before := a.Offload.Archived().Bytes
 	for _, cmd := range [][]byte{a.CutCommand(2, nil), CutoffCommand(epoch + day), PurgeCommand(epoch + day)} {
 		must(apply(a.Store, cmd))
 	}
 	flush(t, a.Store)
-	after := a.Archived()
+	after := a.Offload.Archived()
 	if a.Requests.Load() > 0 || len(a.versions.Current().Tombstones) > 0 || len(after.Sources) != 2 || after.Bytes > before/2 {
 		t.Errorf("after %d requests, %d bytes are %+v", a.Requests.Load(), before, after)
 	}
@@ -174,7 +174,7 @@ func TestADeletionInsideAChunkHoldsUpNoListOrCut(t *testing.T) {
 		must(apply(a.Store, a.CutCommand(2, nil)))
 		check(t, a.Flush(t.Context()))
 		synctest.Wait()
-		if check(t, sweep(a.Store)); a.IsShedding() {
+		if check(t, runSweep(a.Store)); a.IsShedding() {
 			t.Error("the cut waits for the archive")
 		}
 		a.isDown.Store(false)
@@ -190,15 +190,15 @@ func TestAChunkWithoutItsEndsHoldsUpNoSweep(t *testing.T) {
 		a.isDown.Store(true)
 		a.delete("*", epoch, epoch+day/4)
 		a.delete("*", epoch+day/2, epoch+day)
-		check(t, sweep(a.Store))
+		check(t, runSweep(a.Store))
 	})
 }
 
 func TestAHiddenDayIsHeldUntilItIsPurged(t *testing.T) {
 	a := newArchivedStore(t, 5, 2, 1<<30)
 	must(apply(a.Store, CutoffCommand(epoch+day)))
-	if flush(t, a.Store); len(a.Archived().Sources) != 2 {
-		t.Errorf("the cutoff may go back, but the store holds only %v", a.Archived().Sources)
+	if flush(t, a.Store); len(a.Offload.Archived().Sources) != 2 {
+		t.Errorf("the cutoff may go back, but the store holds only %v", a.Offload.Archived().Sources)
 	}
 	must(apply(a.Store, CutoffCommand(epoch)))
 	holds(t, a.Store, a.model)
@@ -308,20 +308,20 @@ func TestAMendKeepsTheSoundRowsOfAStub(t *testing.T) {
 	flipBit(t, a.versions.FS, day.Disk.Path, 0.3)
 	scrubAll(t, a.Store)
 	check(t, mend(a.Store, peer.Store))
-	if left := a.Archived().Bytes; a.Requests.Load() > 0 || left < day.RemoteBytes/2 || left == day.RemoteBytes {
+	if left := a.Offload.Archived().Bytes; a.Requests.Load() > 0 || left < day.RemoteBytes/2 || left == day.RemoteBytes {
 		t.Errorf("after %d requests, %d of %d bytes are left to the archive", a.Requests.Load(), left, day.RemoteBytes)
 	}
-	if holds(t, a.Store, a.model); !a.NeedsArchiving(stub.ArchivedDay{Start: epoch, Source: day.Stub.Source}) {
+	if holds(t, a.Store, a.model); !a.Offload.NeedsArchiving(stub.ArchivedDay{Start: epoch, Source: day.Stub.Source}) {
 		t.Error("the chunks that the peer has supplied stay local")
 	}
 }
 
 func TestADayIsFetchedBack(t *testing.T) {
 	a := newArchivedStore(t, 300, 1, 1<<30)
-	check(t, a.Archive(t.Context(), stub.ArchivedDay{Start: epoch}, stub.DayFiles{}))
+	check(t, a.Offload.Archive(t.Context(), stub.ArchivedDay{Start: epoch}, stub.DayFiles{}))
 	a.objects.Clear()
-	if holds(t, a.Store, a.model); len(a.Archived().Sources) > 0 || a.Requests.Load() > 10 {
-		t.Errorf("after %d requests, the store reads %v", a.Requests.Load(), a.Archived().Sources)
+	if holds(t, a.Store, a.model); len(a.Offload.Archived().Sources) > 0 || a.Requests.Load() > 10 {
+		t.Errorf("after %d requests, the store reads %v", a.Requests.Load(), a.Offload.Archived().Sources)
 	}
 }
 

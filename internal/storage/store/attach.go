@@ -60,7 +60,7 @@ func (s *Store) judgeAttachment(v *version.View, judged *verdict.Verdict, day st
 	// Another version's files may be the very damage that this one is to mend. Only a write would read them.
 	readsOthers := slices.ContainsFunc(v.Segments, func(f *version.SegmentFile) bool { return f.IsStub() && day.Overlaps(f) && f.Stub.Source != day.Source })
 	var newIDs []series.ID
-	hasRoom := s.CheckRoomFor(day) == nil
+	hasRoom := s.Offload.CheckRoomFor(day) == nil
 	for i, one := range offered {
 		var own chunk.Summary
 		if r.Numbers.Has(numbers[i]) {

@@ -5,9 +5,6 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
-// Each cache may have one part in so many of Options.Ledger.
-const pagesShare, matchesShare, inventoriesShare = 8, 16, 12
-
 // indexBytes returns what those indexes hold.
 func (s *Store) indexBytes(v *version.View) int64 {
 	return s.cache.bytes.Load() + s.sealed.newest.bytes.Load() + v.FilterBytes() + s.sealed.presence.bytes.Load()

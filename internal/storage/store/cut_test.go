@@ -53,7 +53,7 @@ func TestACutLeavesEachSideItsHalf(t *testing.T) {
 				if time.Sleep(time.Hour); !s.IsShedding() {
 					t.Errorf("shard %d is done before its sweep", shard)
 				}
-				if check(t, sweep(s)); s.IsShedding() {
+				if check(t, runSweep(s)); s.IsShedding() {
 					t.Errorf("shard %d is never done", shard)
 				}
 				for key := range halves[1-shard] {

@@ -42,7 +42,7 @@ func TestALateInspectionRewritesOnlyTheDaysOfADroppedSeries(t *testing.T) {
 
 			// A replica that catches up gets the deletion and the leader's sweep at once.
 			must(apply(s, deletion(s, meter(stray), math.MinInt64, math.MaxInt64)))
-			check(t, sweep(s))
+			check(t, runSweep(s))
 			if comesBack {
 				saveMinute(t, s, m, stray, stray+1, epoch+days*day)
 			}
@@ -74,8 +74,8 @@ func TestSeriesAreDroppedWhileDeletionsKeepWaiting(t *testing.T) {
 			must(apply(s, deletion(s, meter(i), epoch, epoch)))
 			m.remove(filterFor(meter(i)), epoch, epoch)
 			time.Sleep(20 * time.Second)
-			if s.SweepDue() {
-				check(t, sweep(s))
+			if s.Sweeper.IsDue() {
+				check(t, runSweep(s))
 				sweeps++
 			}
 		}

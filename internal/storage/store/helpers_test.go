@@ -166,8 +166,8 @@ func deletion(s *Store, text string, start, end int64) []byte {
 	return must(s.PrepareDeletion(must(selector.Parse(text)), start, end))
 }
 
-func sweep(s *Store) error {
-	return s.Sweep(context.Background(), func(_ context.Context, cmd []byte) error {
+func runSweep(s *Store) error {
+	return s.Sweeper.Run(context.Background(), func(_ context.Context, cmd []byte) error {
 		_, err := apply(s, cmd)
 		return err
 	})
@@ -196,6 +196,9 @@ func drain(source stream.Source, err error) (records []stream.Record, _ error) {
 		}
 	}
 }
+
+// everything selects every series.
+var everything = selector.Filter{nil}
 
 // A filling reads a source as a pump does: it lets the source fill a frame after each piece or digest. The frames have many sizes.
 type filling struct {

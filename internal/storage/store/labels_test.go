@@ -133,7 +133,7 @@ func TestAListIsRememberedThroughWritesAndStaysExact(t *testing.T) {
 		func() { saveMinute(t, s, m, count+80, count+81, epoch+day) }, // a late sample for one of those
 		func() { saveMinute(t, s, m, -1, 0, epoch+day) },              // before all others
 		func() { remove(`{zone="1"}`) },
-		func() { check(t, sweep(s)) },
+		func() { check(t, runSweep(s)) },
 		func() { saveMinute(t, s, m, 1, 2, epoch+day) }, // a dropped series returns
 	} {
 		change()

@@ -14,7 +14,7 @@ import (
 
 // dangle removes the files of the store's stubs, and tells it so.
 func (a *archivedStore) dangle(latest publishedDay) {
-	sources := slices.Collect(maps.Keys(a.Archived().Sources))
+	sources := slices.Collect(maps.Keys(a.Offload.Archived().Sources))
 	for _, source := range sources {
 		a.objects.Delete(source + "/0")
 	}
@@ -74,13 +74,13 @@ func TestADayStaysIfAChunkOfItsBackupIsDamaged(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			a := newArchivedStore(t, 20, 1, 1<<30)
 			if isLocal {
-				check(t, a.Archive(t.Context(), stub.ArchivedDay{Start: epoch}, stub.DayFiles{}))
+				check(t, a.Offload.Archive(t.Context(), stub.ArchivedDay{Start: epoch}, stub.DayFiles{}))
 			}
 			next := a.backUp(a.model, epoch, 1)
 			object, _ := a.objects.Load(next.Source + "/0")
 			content := object.([]byte)
 			content[len(content)/2] ^= 1
-			if err := a.Archive(t.Context(), next.ArchivedDay, next.files()); err == nil {
+			if err := a.Offload.Archive(t.Context(), next.ArchivedDay, next.files()); err == nil {
 				t.Error("the day is left to a damaged file")
 			}
 			holds(t, a.Store, a.model)

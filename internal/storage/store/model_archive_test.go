@@ -63,7 +63,7 @@ func (a *modelArchive) act(r *replica) {
 
 func (a *modelArchive) archiveOn(r *replica, d publishedDay) {
 	a.retry(r, func() error {
-		if err := r.Archive(a.t.Context(), d.ArchivedDay, d.files()); !errors.Is(err, compact.ErrUnsettled) {
+		if err := r.Offload.Archive(a.t.Context(), d.ArchivedDay, d.files()); !errors.Is(err, compact.ErrUnsettled) {
 			return err
 		}
 		return nil

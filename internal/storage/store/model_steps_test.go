@@ -151,7 +151,7 @@ func (h *history) moveCutoff() {
 func (h *history) sweep(r *replica) {
 	h.catchUp(r)
 	cutOff := errors.New("cut off")
-	err := r.Sweep(context.Background(), func(_ context.Context, cmd []byte) error {
+	err := r.Sweeper.Run(context.Background(), func(_ context.Context, cmd []byte) error {
 		if h.rand.IntN(2) == 0 {
 			h.write(r, false)
 		}

@@ -353,7 +353,7 @@ func (h *history) finish() {
 	h.append(entry{command: CutoffCommand(series.MinTime)})
 	leader := h.replicas[0]
 	h.catchUp(leader)
-	check(h.t, leader.Sweep(context.Background(), func(_ context.Context, cmd []byte) error {
+	check(h.t, leader.Sweeper.Run(context.Background(), func(_ context.Context, cmd []byte) error {
 		h.append(entry{command: cmd})
 		h.catchUp(leader)
 		return nil
@@ -370,7 +370,7 @@ func (h *history) finish() {
 		holds(h.t, r.Store, h.model)
 		synctest.Wait() // that scan may have met a damaged excerpt
 		v := r.versions.Current()
-		if r.Durable() != r.Applied() || len(v.Tombstones) > 0 || v.Dropped.Len() > 0 || r.SweepDue() {
+		if r.Durable() != r.Applied() || len(v.Tombstones) > 0 || v.Dropped.Len() > 0 || r.Sweeper.IsDue() {
 			h.t.Fatalf("replica %d has work left at index %d: %+v", i, r.Applied(), v.Contents)
 		}
 		if r.ExcerptsDue() > 0 && len(excerpt.NewPlan(&v.Contents, v.Subjects, time.Now().Add(-compact.TickInterval)).Due) == 0 {

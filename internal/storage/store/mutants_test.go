@@ -14,7 +14,7 @@ var mutants = flag.Bool("mutants", false, "run tests on broken copies of the cod
 //	go test ./internal/storage/store -run Mutants -v -mutants
 func TestMendingCatchesMutants(t *testing.T) {
 	requireCaught(t, map[string][]string{
-		"a store that is ahead of its log is read": {"TestAMendFromAPeerThatIsAheadIsReadOnlyOnceItHasCaughtUp", "scan.go",
+		"a store that is ahead of its log is read": {"TestAMendFromAPeerThatIsAheadIsReadOnlyOnceItHasCaughtUp", "scan/scan.go",
 			"applied < s.view.Mended", "applied > applied+s.view.Mended"},
 		"a peer may lack what an earlier mend brought": {"TestASecondMendKeepsWhatTheFirstHasBrought", "repair/segment.go",
 			", min(s.versions.Current().Mended, s.host.Applied()))", ")"},
@@ -80,7 +80,7 @@ func TestMendingCatchesMutants(t *testing.T) {
 			"f.NumberRange().All()", "version.NumberSet{}"},
 		"an excerpt outlives its file": {"TestAnExcerptLeavesTheDiskWithItsFile", "version/checkpoint.go",
 			"c.Excerpts = Where(c.Excerpts, c.HasOriginOf)", ""},
-		"an excerpt serves any selector": {"TestAnExcerptServesOnlyScansOfItsOwnSeries", "scan_excerpts.go",
+		"an excerpt serves any selector": {"TestAnExcerptServesOnlyScansOfItsOwnSeries", "scan/excerpts.go",
 			" && s.filter.Filter.Implies(candidate.Filter)", ""},
 		"summaries serve a scan of samples": {"TestAJobOfMostSeriesKeepsOnlyTheirSummaries", "excerpt/standin.go",
 			" && content == stream.Digests", ""},

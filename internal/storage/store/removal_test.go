@@ -57,12 +57,12 @@ func TestDeletedAndReplacedBytesLeaveTheDisk(t *testing.T) {
 
 		must(apply(s, deletion(s, `{customer=~"Mrs.*"}`, math.MinInt64, math.MaxInt64)))
 		synctest.Wait()
-		if onDisk(deleted) || !s.SweepDue() {
+		if onDisk(deleted) || !s.Sweeper.IsDue() {
 			t.Fatal("the deleted value is on disk, or no sweep is due")
 		}
-		check(t, sweep(s))
+		check(t, runSweep(s))
 		synctest.Wait()
-		if bytes.Contains(folderBytes(fs), []byte("Private")) || s.SweepDue() {
+		if bytes.Contains(folderBytes(fs), []byte("Private")) || s.Sweeper.IsDue() {
 			t.Error("the deleted key is on disk, or a sweep is still due")
 		}
 
@@ -140,7 +140,7 @@ func TestASweepSparesASeriesThatIsWrittenMeanwhile(t *testing.T) {
 		must(apply(s, deletion(s, "*", epoch, epoch)))
 		items := []write{{numbered(0), evenly(epoch, 1, 1, 7)}}
 		early := must(prepare(s, items, false))
-		check(t, s.Sweep(t.Context(), func(_ context.Context, cmd []byte) error {
+		check(t, s.Sweeper.Run(t.Context(), func(_ context.Context, cmd []byte) error {
 			if command.KindOf(cmd) == before {
 				// Once the series is dropped, a command that names it by number must have no effect.
 				if stale := must(apply(s, early)).Stale; stale != (before == command.Swept) {

@@ -90,7 +90,7 @@ func TestAScanPassesOverSeriesThatHaveEnded(t *testing.T) {
 			if must(record, err).Kind() != stream.Progress {
 				records = append(records, append(stream.Record(nil), record...))
 			}
-			if looked := source.(*scan).reader.Series.Turn; looked > count/5 {
+			if looked := source.(interface{ Visited() uint64 }).Visited(); looked > count/5 {
 				t.Fatalf("%s has looked for %d series, to find %d", match, looked, len(records))
 			}
 		}

@@ -38,7 +38,7 @@ func TestAPeerThatHasMissedDeletionsMendsTheSamplesAroundThem(t *testing.T) {
 			remove(s, `{id=~"meter-000000[01]"}`, epoch+600*minute, epoch+700*minute)
 			remove(s, "*", epoch, epoch)
 			remove(s, "metric2", epoch, epoch+day)
-			check(t, sweep(s))
+			check(t, runSweep(s))
 			flush(t, s)
 			if n := len(s.versions.Current().Tombstones); n > 0 {
 				t.Fatalf("%d deletions are not purged", n)

@@ -23,17 +23,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelgrid.example/sluice/internal/base/cache"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/daily"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/budget"
 	"kestrelgrid.example/sluice/internal/storage/store/compact"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/excerpt"
+	"kestrelgrid.example/sluice/internal/storage/store/offload"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/repair"
-	"kestrelgrid.example/sluice/internal/storage/store/tree"
+	"kestrelgrid.example/sluice/internal/storage/store/scan"
+	"kestrelgrid.example/sluice/internal/storage/store/sweep"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
@@ -87,8 +90,13 @@ type Options struct {
 type Store struct {
 	// Repair scrubs and mends the store, and supplies its peers' mends.
 	Repair *repair.Repairer
+	// Offload leaves the chunks of old days to the archive.
+	Offload *offload.Offloader
+	// Sweeper drops the series that have no samples left.
+	Sweeper *sweep.Sweeper
 
 	versions *version.Set
+	scanner  *scan.Scanner
 	opts     Options
 	closed   sync.Once
 
@@ -96,13 +104,9 @@ type Store struct {
 	lastAttachment    atomic.Uint64
 	recentEdits       recentEdits
 	cache             numberCache
-	pages             *tree.PageCache
-	matches           *cache.Cache[matchesID, matches]
-	inventories       *cache.Cache[inventoryID, *inventory]
 	warmer            warmer
 	sealed            sealedIndex
 	spareCores        spareCores
-	scans             sync.Map // the open ones, as keys
 
 	// Locks are taken in this order: applying, the scheduler's, and the set's.
 	applying disk.Gate
@@ -116,17 +120,18 @@ func Open(dir string, id version.Identity, opts Options) (*Store, error) {
 	opts.FS = cmp.Or(opts.FS, vfs.Default)
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
 	s := &Store{opts: opts, applying: disk.NewGate(), spareCores: newSpareCores()}
-	s.pages = cache.New[tree.PageID, any](opts.Ledger, pagesShare)
-	s.matches = cache.New[matchesID, matches](opts.Ledger, matchesShare)
-	s.inventories = cache.New[inventoryID, *inventory](opts.Ledger, inventoriesShare)
 	var err error
 	s.versions, err = version.Open(version.Folder{FS: opts.FS, Dir: dir}, id, version.Options{
 		Log: opts.Log, Budget: budget.Budget(cmp.Or(opts.Memory, 256<<20)), Archive: opts.Archive, Version3: opts.Version3, Replicated: opts.Replicated,
-		OnCommit: s.unpinScans, OnDamage: opts.OnDamage, OnExcerptDamage: func() { s.jobs.Review() },
+		OnCommit: func() { s.scanner.Unpin() }, OnDamage: opts.OnDamage, OnExcerptDamage: func() { s.jobs.Review() },
 	})
 	if err != nil {
 		return nil, err
 	}
+	s.scanner = scan.New(s.versions, scan.Host{
+		Applied: s.Applied, LastEdit: s.LastEdit, Epoch: func() uint64 { return s.Mark().epoch }, Ledger: opts.Ledger,
+	})
+	s.Sweeper = sweep.New(s.versions, s.scanner)
 	c := s.versions.Current().Checkpoint
 	s.machine.state = c.State.Clone()
 	s.applied.Store(c.State.Index)
@@ -137,11 +142,12 @@ func Open(dir string, id version.Identity, opts Options) (*Store, error) {
 	subjects := excerpt.LoadSubjects(s.opts.DailyJobs, s.opts.Log)
 	s.versions.Publish(func(v *version.View) { v.Subjects = subjects })
 	s.jobs = compact.New(s.versions, compact.Host{
-		Applied: s.Applied, IsScanned: s.isScanned, HasSpareMemory: s.hasSpareMemory, OnDurable: opts.OnDurable, Tick: s.tick,
+		Applied: s.Applied, IsScanned: s.scanner.IsBusy, HasSpareMemory: s.hasSpareMemory, OnDurable: opts.OnDurable, Tick: s.tick,
 		BeforeSeal: func(f *version.Frozen, rest func() error) error {
 			return s.sealed.cover(f, s.versions.Budget.Newest(), rest)
 		},
 	})
+	s.Offload = offload.New(s.versions, s.jobs, s.Flush)
 	s.Repair = repair.New(s.versions, s.jobs, repair.Host{
 		Applied: s.Applied, LastEdit: s.LastEdit, Begun: s.machine.begun.Load, Flush: s.Flush,
 		PauseApply: s.enter, ResumeApply: s.applying.Unlock, OnMend: s.machine.changes.noteMend,
@@ -164,12 +170,15 @@ func (s *Store) Close() (err error) {
 		s.warmer.wait()
 		s.applying.Lock()
 		defer s.applying.Unlock()
-		s.pages.Clear()
-		s.matches.Clear()
-		s.inventories.Clear()
+		s.scanner.Close()
 		err = s.versions.Close()
 	})
 	return err
+}
+
+// Scan streams the series that filter picks, as scan.Scanner.Scan describes.
+func (s *Store) Scan(req stream.Scan, filter selector.Filter) (stream.Source, error) {
+	return s.scanner.Scan(req, filter)
 }
 
 // Applied returns the index of the last entry applied.

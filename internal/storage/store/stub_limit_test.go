@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/offload"
 	"kestrelgrid.example/sluice/internal/storage/store/stub"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
@@ -23,7 +24,7 @@ func TestAStoreTakesNoMoreStubsThanItsMemoryBears(t *testing.T) {
 	first, further := publish(0), publish(most)
 	for d := range most {
 		p := publish(d)
-		check(t, s.CheckRoomFor(p.ArchivedDay))
+		check(t, s.Offload.CheckRoomFor(p.ArchivedDay))
 		must(apply(s, command.Attachment{Day: p.Start, Source: p.Source, Series: p.series[:1]}.Encode()))
 	}
 	pending.Lead(s.Applied(), math.MaxInt)
@@ -33,9 +34,9 @@ func TestAStoreTakesNoMoreStubsThanItsMemoryBears(t *testing.T) {
 	if _, counts, err := s.JudgeAttachment(pending, first.ArchivedDay, first.series); err != nil || counts.Added != 1 {
 		t.Errorf("a day that has a stub is not completed: %+v, %v", counts, err)
 	}
-	if err := s.CheckRoomFor(further.ArchivedDay); !errors.Is(err, ErrTooManyStubs) {
+	if err := s.Offload.CheckRoomFor(further.ArchivedDay); !errors.Is(err, offload.ErrTooManyStubs) {
 		t.Errorf("a further day may leave the disk: %v", err)
 	}
-	check(t, s.Archive(t.Context(), stub.ArchivedDay{Start: first.Start}, stub.DayFiles{}))
-	check(t, s.CheckRoomFor(further.ArchivedDay))
+	check(t, s.Offload.Archive(t.Context(), stub.ArchivedDay{Start: first.Start}, stub.DayFiles{}))
+	check(t, s.Offload.CheckRoomFor(further.ArchivedDay))
 }

@@ -67,7 +67,7 @@ func TestEditsThatOutrunTheirPurgesStarveNoOtherJob(t *testing.T) {
 				agreed.Store(true)
 				remove(`{id=~"meter-0000007|meter-0000199"}`, series.MinTime, series.MaxTime)
 				once = s.Applied()
-				check(t, sweep(s))
+				check(t, runSweep(s))
 			}
 		}
 		v := s.versions.Current()

@@ -44,7 +44,7 @@ func TestAWarmStoreKnowsEverySeriesButTheDropped(t *testing.T) {
 		saveMinute(t, s, m, meters-50, meters, epoch)
 		s.jobs.Update(func() { s.versions.Current().Tables[0].Busy = true }) // so it keeps the series that is dropped
 		must(apply(s, deletion(s, meter(meters), math.MinInt64, math.MaxInt64)))
-		check(t, sweep(s))
+		check(t, runSweep(s))
 
 		s = reopenWarm(t, s)
 		if missed, dropped := uncached(s, 0, meters), uncached(s, meters, meters+1); missed != 0 || dropped != 1 {

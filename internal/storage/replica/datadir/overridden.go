@@ -5,7 +5,7 @@ import (
 	"maps"
 	"os"
 
-	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/offload"
 )
 
 // OverriddenSources returns the Sources of all stores in OverriddenDir, which may have the only stubs of what was given up.
@@ -20,7 +20,7 @@ func (d Dir) addSources(sources map[string]int64, path string) error {
 	} else if err != nil || !info.IsDir() {
 		return err
 	}
-	archived, err := store.ReadArchived(d.FS, path)
+	archived, err := offload.ReadArchived(d.FS, path)
 	if maps.Copy(sources, archived.Sources); err != nil || archived.Sources != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package store
+package offload
 
 import (
 	"errors"
@@ -13,9 +13,9 @@ import (
 )
 
 // StubScanBytes returns what a scan of all time holds beyond ScanBytes, since stubs are not held to MaxSegments.
-func (s *Store) StubScanBytes() int64 {
+func (o *Offloader) StubScanBytes() int64 {
 	const readerBytes = 256
-	return int64(max(len(s.versions.Current().Segments)-compact.MaxSegments, 0)) * (segment.IdleCursorBytes + readerBytes)
+	return int64(max(len(o.versions.Current().Segments)-compact.MaxSegments, 0)) * (segment.IdleCursorBytes + readerBytes)
 }
 
 // Archived describes a store's stubs.
@@ -27,7 +27,7 @@ type Archived struct {
 }
 
 // Archived returns what the store reads from the archive.
-func (s *Store) Archived() Archived { return archivedOf(s.versions.Current().Segments) }
+func (o *Offloader) Archived() Archived { return archivedOf(o.versions.Current().Segments) }
 
 // ReadArchived is Archived for a folder that is not open. One that has no store which could be opened reads nothing.
 func ReadArchived(fs vfs.FS, dir string) (Archived, error) {

@@ -1,4 +1,4 @@
-package store
+package scan
 
 import (
 	"kestrelgrid.example/sluice/internal/storage/store/version"
@@ -34,7 +34,9 @@ func (s *inventory) include(numbers version.NumberRange) {
 // An inventoryBasis is taken before a pass reads anything.
 type inventoryBasis struct{ lastEdit, epoch uint64 }
 
-func (s *Store) inventoryBasis() inventoryBasis { return inventoryBasis{s.LastEdit(), s.Mark().epoch} }
+func (s *Scanner) inventoryBasis() inventoryBasis {
+	return inventoryBasis{s.host.LastEdit(), s.host.Epoch()}
+}
 
 // An inventoryID names the selectors, the label and the start of the stretch.
 type inventoryID struct {

@@ -1,4 +1,4 @@
-package store
+package scan
 
 import (
 	"bytes"
@@ -40,18 +40,18 @@ type labelPass struct {
 
 // startPass begins with the least field that is from or greater.
 func (l *labelScan) startPass(from series.Key, limit int) (*labelPass, error) {
-	p := &labelPass{labelScan: l, span: version.NoTimes, known: noInventory, covered: version.AllNumbers, basis: l.store.inventoryBasis()}
+	p := &labelPass{labelScan: l, span: version.NoTimes, known: noInventory, covered: version.AllNumbers, basis: l.scanner.inventoryBasis()}
 	p.listing, p.least.limit = table.Listing{From: from, Lacks: p.lacks, Skip: p.skip}, limit
 	if l.req.Content == stream.LabelValues {
 		p.listing.Label = series.AppendField(nil, l.req.Label)
 	}
 	if p.isRemembered() {
 		p.id = inventoryID{filterIDOf(l.filter), string(p.listing.Label), string(from)}
-		if known, found := l.store.inventories.Get(p.id); found && known.basis == p.basis {
+		if known, found := l.scanner.inventories.Get(p.id); found && known.basis == p.basis {
 			p.known, p.listing.Before = known, known.cutoff
 		}
 	}
-	p.scan = newScan(l.store, stream.Scan{Archive: l.req.Archive, Request: stream.Request{Start: l.req.Start, End: l.req.End, Content: stream.Keys}}, l.filter)
+	p.scan = newScan(l.scanner, stream.Scan{Archive: l.req.Archive, Request: stream.Request{Start: l.req.Start, End: l.req.End, Content: stream.Keys}}, l.filter)
 	p.scan.listing, p.scan.narrow = &p.listing, p.narrow
 	p.scan.sharePages()
 	p.source = p.scan.source()
@@ -60,7 +60,7 @@ func (l *labelScan) startPass(from series.Key, limit int) (*labelPass, error) {
 
 // isRemembered is false for a part of a list, since no other scan would have the same borders.
 func (p *labelPass) isRemembered() bool {
-	return p.store.inventories != nil && p.req.After.IsZero() && len(p.req.Through) == 0
+	return p.scanner.inventories != nil && p.req.After.IsZero() && len(p.req.Through) == 0
 }
 
 // narrow is the scan's. Without doubts, only the series that the inventory does not know can add to the list.
@@ -152,6 +152,6 @@ func (p *labelPass) finish() {
 		now.include(p.covered)
 	}
 	if p.result = &now.fieldList; p.isRemembered() && (isChanged || now.numbers != p.known.numbers) {
-		p.store.inventories.Put(p.id, now, cap(now.text)+fieldBytes*cap(now.fields)+len(now.cutoff)+len(p.id.label)+len(p.id.from))
+		p.scanner.inventories.Put(p.id, now, cap(now.text)+fieldBytes*cap(now.fields)+len(now.cutoff)+len(p.id.label)+len(p.id.from))
 	}
 }

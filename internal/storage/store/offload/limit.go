@@ -1,4 +1,4 @@
-package store
+package offload
 
 import (
 	"errors"
@@ -13,8 +13,8 @@ import (
 var ErrTooManyStubs = errors.New("the node has as many archived days as its memory and its limit of open files allow")
 
 // CheckRoomFor fails with ErrTooManyStubs if the day would need a further stub, and the store may have no more.
-func (s *Store) CheckRoomFor(day stub.ArchivedDay) error {
-	segments, most := s.versions.Current().Segments, s.versions.Budget.Stubs()
+func (o *Offloader) CheckRoomFor(day stub.ArchivedDay) error {
+	segments, most := o.versions.Current().Segments, o.versions.Budget.Stubs()
 	if day.Source == "" || len(segments) < most {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package store
+package scan
 
 import (
 	"crypto/sha256"
@@ -51,7 +51,7 @@ func (s *scan) openTable(f *version.TableFile, selection *table.Selection, readA
 		return open()
 	}
 	id := matchesID{f.Disk, filterIDOf(s.filter.Filter)}
-	if known, found := s.store.matches.Get(id); found {
+	if known, found := s.scanner.matches.Get(id); found {
 		return &matchesCursor{rest: known}
 	}
 	return &matchesRecorder{Cursor: open(), scan: s, id: id}
@@ -87,7 +87,7 @@ func (r *matchesRecorder) note(moved error) error {
 		r.scan.recorded += len(row.Key)
 	case row.Key == nil && r.scan.filter.IsExact():
 		r.rows = slices.Clone(r.rows)
-		r.scan.store.matches.Put(r.id, r.rows, cap(r.rows))
+		r.scan.scanner.matches.Put(r.id, r.rows, cap(r.rows))
 	}
 	return moved
 }

@@ -1,4 +1,4 @@
-package store
+package scan
 
 import (
 	"bytes"
@@ -22,39 +22,19 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
-// Scan streams the series that filter picks. It shows every entry applied before the call, and may show later ones.
-//
-// If req wants samples or their digests and starts before the Cutoff, the scan fails with
-// fault.Expired unless it asks for Hidden ones, even if the Cutoff passes its start midway. Grace allows a day more.
-// Lists of series and labels only leave the hidden time out.
-func (s *Store) Scan(req stream.Scan, filter selector.Filter) (stream.Source, error) {
-	req.After, req.Through = req.After.Clone(), bytes.Clone(req.Through)
-	if req.Content == stream.LabelNames || req.Content == stream.LabelValues {
-		return newLabelScan(s, req, filter)
-	}
-	sc := newScan(s, req, filter)
-	sc.sharePages()
-	if err := sc.start(); err != nil {
-		return nil, err
-	}
-	return sc.source(), nil
-}
-
 // A scan moves to each new view of the store, so that a long one keeps neither
 // sealed memtables in memory nor merged segments on disk.
 type scan struct {
-	store  *Store
-	req    stream.Scan
-	filter *selector.Prefilter
-	shared *tree.SharedPages
+	scanner *Scanner
+	req     stream.Scan
+	filter  *selector.Prefilter
+	shared  *tree.SharedPages
 	// listing, if set, passes over the series that would add nothing to a list of labels.
 	listing *table.Listing
 	// narrow, if set, hears of each view that the scan takes. It returns the numbers whose tables must be read.
 	narrow func(*scan) version.NumberRange
-	// list, if set, picks the rows to return from all those with numbers in listed. Each is
-	// a Digest record whose Sum is the series' number.
-	list   func(*scan, table.Row) (bool, error)
-	listed version.NumberRange
+	// listsEmpty makes it the scan of Scanner.Empty.
+	listsEmpty bool
 	// readsThrough has a scout read one series' chunks up to a time, though it wants only digests.
 	readsThrough series.Cursor
 
@@ -77,22 +57,22 @@ type scan struct {
 	err      error
 }
 
-func newScan(s *Store, req stream.Scan, filter selector.Filter) *scan {
-	return &scan{store: s, req: req, filter: selector.NewPrefilter(filter)}
+func newScan(s *Scanner, req stream.Scan, filter selector.Filter) *scan {
+	return &scan{scanner: s, req: req, filter: selector.NewPrefilter(filter)}
 }
 
 // sharePages lets a query's scan use the cache. One of a range of keys is a part of a large job, whose many scans would flush that.
 func (s *scan) sharePages() {
-	if s.store.pages != nil && s.req.After.IsZero() && len(s.req.Through) == 0 {
-		s.shared = &tree.SharedPages{Cache: s.store.pages}
+	if s.scanner.pages != nil && s.req.After.IsZero() && len(s.req.Through) == 0 {
+		s.shared = &tree.SharedPages{Cache: s.scanner.pages}
 	}
 }
 
 func (s *scan) start() error {
 	s.mu.Lock()
-	s.store.scans.Store(s, nil)
+	s.scanner.scans.Store(s, nil)
 	err := s.open()
-	for version.IsExcerptDamage(s.store.versions.Notice(err)) {
+	for version.IsExcerptDamage(s.scanner.versions.Notice(err)) {
 		err = s.open()
 	}
 	s.mu.Unlock()
@@ -106,8 +86,8 @@ func (s *scan) start() error {
 // open takes the current view, and goes to what follows the last record.
 func (s *scan) open() (err error) {
 	s.release()
-	applied := s.store.Applied() // before the view, which then shows as much
-	s.view, err = s.store.versions.Acquire()
+	applied := s.scanner.host.Applied() // before the view, which then shows as much
+	s.view, err = s.scanner.versions.Acquire()
 	if err != nil {
 		return err
 	}
@@ -174,8 +154,8 @@ func (s *scan) tableCursors(files excerpt.StandIns) []table.Cursor {
 		return nil // and no selection is worth preparing
 	}
 	numbers := s.reader.Numbers
-	if s.list != nil {
-		numbers = s.listed
+	if s.listsEmpty {
+		numbers = version.AllNumbers
 	} else if s.narrow != nil {
 		numbers = s.narrow(s)
 	}
@@ -204,15 +184,15 @@ func (s *scan) nextCandidate() (stream.Record, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.err == nil {
-		s.err = s.store.versions.Stopped()
+		s.err = s.scanner.versions.Stopped()
 	}
-	if s.err == nil && s.view != s.store.versions.Current() {
+	if s.err == nil && s.view != s.scanner.versions.Current() {
 		s.err = s.open()
 	}
 	if s.err == nil {
 		s.err = s.advance()
 	}
-	for s.err != nil && version.IsExcerptDamage(s.store.versions.Notice(s.err)) {
+	for s.err != nil && version.IsExcerptDamage(s.scanner.versions.Notice(s.err)) {
 		if s.err = s.open(); s.err == nil {
 			s.err = s.advance()
 		}
@@ -238,7 +218,7 @@ func (s *scan) advance() error {
 			s.from, s.focused = s.span.Start, false
 		}
 		row := s.walk.Row
-		if row.Key == nil || s.list == nil && s.span.Start > s.span.End {
+		if row.Key == nil || !s.listsEmpty && s.span.Start > s.span.End {
 			return io.EOF
 		}
 		s.finished = true
@@ -258,9 +238,10 @@ func (s *scan) advance() error {
 // read makes the current series' next record, if it has one.
 func (s *scan) read(row table.Row) (found bool, err error) {
 	switch {
-	case s.list != nil:
-		found, err = s.list(s, row)
-		if found {
+	case s.listsEmpty:
+		var has bool
+		has, err = s.hasSamples(row)
+		if found = !has && err == nil && !s.view.IsDropped(row.Number); found {
 			number := chunk.Summary{MinTime: series.EndOfSeries, MaxTime: series.EndOfSeries, Sum: row.Number}
 			s.record = stream.AppendDigest(s.record[:0], row.Key, number)
 		}
@@ -282,10 +263,10 @@ func (s *scan) read(row table.Row) (found bool, err error) {
 	return found, err
 }
 
-// NoteVain follows a series without samples. A census that fails only leaves the scan as slow as it was.
+// noteVain follows a series without samples. A census that fails only leaves the scan as slow as it was.
 func (s *scan) noteVain() {
 	effort, subset, err := s.census.NoteVain()
-	if s.effort += effort; s.store.versions.Notice(err) == nil && subset != nil {
+	if s.effort += effort; s.scanner.versions.Notice(err) == nil && subset != nil {
 		s.walk.Rows.Narrow(subset)
 		s.isSieved = true
 	}
@@ -326,30 +307,23 @@ func (s *scan) readPiece(row table.Row) (found bool, err error) {
 	return true, nil
 }
 
+// Visited counts the series that Next has looked for in the current view, so that a test can tell whether it passes over others.
+func (s *scan) Visited() uint64 { return s.reader.Series.Turn }
+
 // Close implements stream.Source.
 func (s *scan) Close() {
-	s.store.scans.Delete(s)
+	s.scanner.scans.Delete(s)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.release()
 	s.err = version.ErrClosed
 }
 
-// unpinScans takes an old view from the scans that wait for their readers. Each
-// could otherwise keep another sealed memtable in memory.
-func (s *Store) unpinScans() {
-	for key := range s.scans.Range {
-		sc := key.(*scan)
-		sc.outdated.Store(true)
-		sc.unpin()
-	}
-}
-
 // unpin never waits, since a scan holds its lock while it reads the disk. It then calls unpin itself.
 func (s *scan) unpin() {
 	for s.outdated.Load() && s.mu.TryLock() {
 		s.outdated.Store(false)
-		if s.view != s.store.versions.Current() {
+		if s.view != s.scanner.versions.Current() {
 			s.release()
 		}
 		s.mu.Unlock()
@@ -364,11 +338,4 @@ func (s *scan) release() {
 		s.view.Release()
 		s.view, s.reader, s.walk, s.census = nil, nil, nil, read.Census{}
 	}
-}
-
-func (s *Store) isScanned() bool {
-	for range s.scans.Range {
-		return true
-	}
-	return false
 }

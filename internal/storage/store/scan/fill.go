@@ -1,4 +1,4 @@
-package store
+package scan
 
 import (
 	"time"
@@ -19,7 +19,7 @@ func (s *scan) Fill(dst []byte) stream.Batch {
 	defer s.unpin()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.err != nil || !s.finished || s.list != nil || s.view != s.store.versions.Current() {
+	if s.err != nil || !s.finished || s.listsEmpty || s.view != s.scanner.versions.Current() {
 		return batch
 	}
 	kind := s.record.Kind()

@@ -1,4 +1,4 @@
-package store
+package scan
 
 import (
 	"errors"
@@ -110,8 +110,8 @@ func (c *archiveScan) startScout(missed remote.Block) error {
 	_, _ = c.batch.Read(missed) // so the scan gets further, whatever has changed by the time that the scout starts
 
 	req := c.req
-	req.End = min(req.End, version.WholeDays(version.TimesOf(version.Where(c.store.versions.Current().Segments, (*version.SegmentFile).IsStub))).End)
-	c.scout = &scout{scan: &scan{store: c.store, req: req, filter: c.filter}, batch: c.batch}
+	req.End = min(req.End, version.WholeDays(version.TimesOf(version.Where(c.scanner.versions.Current().Segments, (*version.SegmentFile).IsStub))).End)
+	c.scout = &scout{scan: &scan{scanner: c.scanner, req: req, filter: c.filter}, batch: c.batch}
 	if c.listing != nil {
 		listing, seen := *c.listing, make(map[string]bool)
 		listing.Lacks = func(field series.Key) bool { return !seen[string(field)] && c.listing.Lacks(field) }

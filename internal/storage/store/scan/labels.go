@@ -1,4 +1,4 @@
-package store
+package scan
 
 import (
 	"bytes"
@@ -19,9 +19,9 @@ const (
 // A labelScan lists label names or values. Series do not come in that order, so each
 // pass over them keeps the least fields that fit in memory, and the next pass starts after those.
 type labelScan struct {
-	store  *Store
-	req    stream.Scan
-	filter selector.Filter
+	scanner *Scanner
+	req     stream.Scan
+	filter  selector.Filter
 
 	pass   *labelPass
 	unsent []field    // of the pass, once it has ended
@@ -29,8 +29,8 @@ type labelScan struct {
 	record stream.Record
 }
 
-func newLabelScan(s *Store, req stream.Scan, filter selector.Filter) (_ stream.Source, err error) {
-	l, limit := &labelScan{store: s, req: req, filter: filter}, passBytes
+func newLabelScan(s *Scanner, req stream.Scan, filter selector.Filter) (_ stream.Source, err error) {
+	l, limit := &labelScan{scanner: s, req: req, filter: filter}, passBytes
 	if !req.After.IsZero() {
 		limit = resumedPassBytes
 	}
