@@ -1,6 +1,6 @@
 # A sudden herd delays probes
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** the model that made [a herd wait for its answers](../a-herd-waits-for-its-answers.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** The kernel's backlog keeps its order, and before the TLS handshake a probe looks like a sender.
 
-**Fix.** None was built. Accepting all and serving the newest first would help only a probe that comes after the herd, and not one in its midst. A port for probes would work, but every load balancer would have to change.
+**Fix.** The gate accepts the herd as bare sockets, and queues them by their first five bytes. The queues take turns, and each serves its oldest and its newest by turns. [The journal](../bulk-work-at-low-priority.md#probes-behind-a-herd) has the figures, and the case that remains.
 
-**Test.** The expected failure `TestAProbeDoesNotWaitBehindASuddenHerd`.
+**Test.** `TestAProbeDoesNotWaitBehindASuddenHerd`, and `TestAProbeInTheMidstOfAHerdPassesAndNobodyIsLost`.

@@ -26,7 +26,7 @@ const (
 	Background
 	// Calls holds calls between nodes. They free what the other pools hold, so they never wait.
 	Calls
-	// Answers holds the sockets of writers that wait only for their answers.
+	// Answers holds the sockets of writers that wait only for their answers, and of clients that wait to be served.
 	Answers
 
 	// Archive holds the chunks of archived days, from their request until they are read. Nothing queues for it.

@@ -58,7 +58,21 @@ func SkipLocalPacing(conn net.Conn) {
 	})
 }
 
-func tcpInfo(conn net.Conn) (info *unix.TCPInfo) {
+// Backlog returns how many connections wait for a listener to accept them.
+func Backlog(listener net.Listener) int {
+	if info := tcpInfo(listener); info != nil {
+		return int(info.Unacked) // which has this meaning for a listener; see tcp_get_info in the kernel
+	}
+	return 0
+}
+
+// Unread returns how many bytes have arrived, and wait to be read.
+func Unread(conn net.Conn) (bytes int) {
+	control(conn, func(fd int) { bytes, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
+	return bytes
+}
+
+func tcpInfo(conn any) (info *unix.TCPInfo) {
 	control(conn, func(fd int) {
 		if got, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			info = got

@@ -24,3 +24,9 @@ func RetransmitSooner(net.Conn) {}
 
 // SkipLocalPacing does nothing: only Linux lets a socket choose.
 func SkipLocalPacing(net.Conn) {}
+
+// Backlog is known only on Linux.
+func Backlog(net.Listener) int { return 0 }
+
+// Unread is known only on Linux.
+func Unread(net.Conn) int { return 0 }

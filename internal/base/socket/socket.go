@@ -47,8 +47,15 @@ func Pending(conn net.Conn) (ok bool) {
 	return ok
 }
 
+// Peek fills buffer with bytes that have arrived, without waiting or consuming them, and returns that part of it.
+func Peek(conn net.Conn, buffer []byte) []byte {
+	var n int
+	control(conn, func(fd int) { n, _, _ = unix.Recvfrom(fd, buffer, unix.MSG_PEEK|unix.MSG_DONTWAIT) })
+	return buffer[:max(n, 0)]
+}
+
 // control runs f on the descriptor below conn and its TLS, if there is one.
-func control(conn net.Conn, f func(fd int)) {
+func control(conn any, f func(fd int)) {
 	switch c := conn.(type) {
 	case interface{ NetConn() net.Conn }:
 		control(c.NetConn(), f)

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
@@ -54,34 +53,32 @@ func TestAProbeDoesNotWaitBehindAHerdOfWriters(t *testing.T) {
 
 // The herd has connected before any answer could be held.
 func TestAProbeDoesNotWaitBehindASuddenHerd(t *testing.T) {
-	knownbug.Expect(t, "the probe waits behind", func(t *testing.T) {
-		const senders = 100
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+	const senders = 100
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &fixture{Gate: New(listener, Config{Ledger: flow.NewLedger(64 << 20)})}
+	defer f.Close()
+	for range senders {
+		f.dial(t, "POST /save HTTP/1.1\r\nHost: x\r\n\r\n")
+	}
+	probe, err := net.Dial("tcp", f.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer probe.Close()
+	if _, err := probe.Write([]byte("GET /probe HTTP/1.1\r\nHost: x\r\n\r\n")); err != nil {
+		t.Fatal(err)
+	}
+	for range f.Slots() {
+		c, err := f.Accept()
 		if err != nil {
 			t.Fatal(err)
 		}
-		f := &fixture{Gate: New(listener, Config{Ledger: flow.NewLedger(64 << 20)})}
-		defer f.Close()
-		for range senders {
-			f.dial(t, "POST /save HTTP/1.1\r\nHost: x\r\n\r\n")
+		if c.RemoteAddr().String() == probe.LocalAddr().String() {
+			return
 		}
-		probe, err := net.Dial("tcp", f.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer probe.Close()
-		if _, err := probe.Write([]byte("GET /probe HTTP/1.1\r\nHost: x\r\n\r\n")); err != nil {
-			t.Fatal(err)
-		}
-		for range f.Slots() {
-			c, err := f.Accept()
-			if err != nil {
-				t.Fatal(err)
-			}
-			if c.RemoteAddr().String() == probe.LocalAddr().String() {
-				return
-			}
-		}
-		t.Error("the probe waits behind the senders, which have taken every slot")
-	})
+	}
+	t.Error("the probe waits behind the senders, which have taken every slot")
 }

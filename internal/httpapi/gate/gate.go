@@ -2,7 +2,8 @@
 // clients come.
 //
 // A connection needs one of a fixed number of slots before anything is read from
-// it; the rest wait in the kernel's backlog, which costs the process nothing.
+// it. The rest wait as bare sockets, in an order that lets a probe pass a herd,
+// or else in the kernel's backlog, which costs the process nothing.
 // Requests for data may fill only part of the slots. Past that part they pay for
 // their connection from the ledger, or are refused. So some slots always turn
 // over quickly, and through them pass refusals, probes and links between nodes.
@@ -77,6 +78,7 @@ type Gate struct {
 	siege      siege
 	turnstile  turnstile
 	answers    heldAnswers
+	waiting    waitingRoom
 	writers    atomic.Int64 // requests of the kind Write
 	overflow   atomic.Int64 // connections that the ledger pays for
 	unfinished sync.Map     // the *conn whose response in HTTP/1.0 is under way
@@ -102,6 +104,7 @@ func New(listener net.Listener, cfg Config) *Gate {
 	g.fastQueues = make(chan struct{}, max(1, cfg.Bytes/16/(fastQueueBytes+socket.BatchBytes)))
 	g.siege.checks, g.siege.newcomers = time.NewTicker(siegePatience/2), map[*conn]time.Time{}
 	g.answers.gate, g.turnstile = g, newTurnstile()
+	g.waiting = waitingRoom{listener: listener, ledger: cfg.Ledger, isSecure: cfg.TLS != nil, queues: map[opening]*waitingQueue{}}
 	g.closed, g.close = context.WithCancel(context.Background())
 	return g
 }
@@ -140,15 +143,28 @@ func unwrap(c net.Conn) *conn {
 
 // Accept returns the next connection, once there is a slot for it.
 func (g *Gate) Accept() (net.Conn, error) {
-	accepted, err := g.Listener.Accept()
-	if err != nil {
-		return nil, err
+	var tcp *net.TCPConn
+	if g.waiting.isEmpty() {
+		accepted, err := g.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		tcp = accepted.(*net.TCPConn)
 	}
-	c := newConn(g, accepted.(*net.TCPConn))
 	if !g.acquire(g.slots, g.siege.checks.C) {
-		_ = accepted.Close()
+		if tcp != nil {
+			_ = tcp.Close()
+		}
 		return nil, net.ErrClosed
 	}
+	if g.waiting.fill(g.Slots() - g.Open()); tcp == nil {
+		tcp = g.waiting.next()
+	}
+	if tcp == nil { // the gate has closed meanwhile
+		<-g.slots
+		return nil, net.ErrClosed
+	}
+	c := newConn(g, tcp)
 	g.siege.admit(c)
 	g.answers.noteArrival()
 	if g.cfg.TLS != nil {
@@ -162,6 +178,7 @@ func (g *Gate) Accept() (net.Conn, error) {
 func (g *Gate) Close() error {
 	g.close()
 	g.answers.sendDue()
+	defer g.waiting.close()
 	return g.Listener.Close()
 }
 
