@@ -54,6 +54,7 @@ func newRootCommand() *cobra.Command {
 	}
 	cfg, specFlags := &r.config, r.config.Spec.Flags()
 	cfg.Accept = cluster.Agreeing(specFlags)
+	root.PersistentPreRun = func(*cobra.Command, []string) { cfg.Spec.FitWorkersToOneMachine(specFlags) }
 	flags := root.PersistentFlags()
 	flags.AddFlagSet(specFlags)
 	flags.StringVar(&cfg.Program, "sluice", "", "the sluice `binary` (default: built from this source tree)")

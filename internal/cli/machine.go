@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 	"kestrelgrid.example/sluice/internal/link/auth"
@@ -33,7 +34,7 @@ func newMachineAddCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "add HOST --rack RACK --nodes N",
-		Short: "Add a machine's spares and query servers",
+		Short: "Add a machine's spares, query servers and workers",
 		Long: `Adds nodes on a machine to the map, and writes a folder with all that the machine needs.
 No other node restarts. Run again, it adds only what the machine still lacks.
 Its query servers get queries once they have started.`,
@@ -41,13 +42,21 @@ Its query servers get queries once they have started.`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			machine.Host = args[0]
-			if machine.Leaves+machine.Mids+machine.Roots > 0 && !cmd.Flags().Changed("nodes") {
+			if machine.Leaves+machine.Mids+machine.Roots+machine.Workers > 0 && !cmd.Flags().Changed("nodes") {
 				machine.Storage = 0
+			}
+			hasDefaultWorkers := !cmd.Flags().Changed("workers") && machine.Storage+machine.Leaves+machine.Mids > 0
+			if hasDefaultWorkers {
+				machine.Workers = cluster.DefaultWorkers
 			}
 			if credentials == "" && servers.isSecure(cmd) {
 				return usagef("the new nodes need certificates; give the folder that `sluice certs` made as --credentials")
 			}
 			added, err := postAdmin[admin.Added](cmd, &servers, admin.AddMachinePath, machine)
+			if hasDefaultWorkers && fault.Is(err, fault.BadRequest) { // a server of release 94bc2de8 knows no workers
+				machine.Workers = 0
+				added, err = postAdmin[admin.Added](cmd, &servers, admin.AddMachinePath, machine)
+			}
 			if err != nil {
 				return err
 			}
@@ -65,6 +74,7 @@ Its query servers get queries once they have started.`,
 	flags.IntVar(&machine.Leaves, "leaves", 0, "how many leaves it runs")
 	flags.IntVar(&machine.Mids, "mids", 0, "how many mids it runs")
 	flags.IntVar(&machine.Roots, "roots", 0, "how many roots it runs")
+	flags.IntVar(&machine.Workers, "workers", 0, "how many workers it runs (default: 2, but none beside roots alone)")
 	flags.StringVar(&out, "out", "", "the `folder` to write for it (default: the host's name)")
 	flags.StringVar(&credentials, "credentials", "", "the `folder` that \"sluice certs\" made, if the cluster has TLS")
 	flags.IntVar(&machine.BasePort, "base-port", 0, "its first `port` (default: the cluster's lowest)")
@@ -155,7 +165,7 @@ func newMachineRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "remove HOST",
 		Short: "Take a machine's nodes out of the cluster",
-		Long: `Forgets a machine's storage nodes, and the query servers that were added on it.
+		Long: `Forgets a machine's storage nodes and workers, and the query servers that were added on it.
 It refuses while it holds a replica: see "sluice drain".`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

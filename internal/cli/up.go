@@ -41,6 +41,7 @@ and returns when those nodes listen. Their disks come from "sluice init".`,
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			opts.NodeFlags, opts.Warn = args, warner(cmd)
 			opts.Spec.FitDefaultsToSites(specFlags)
+			opts.Spec.FitWorkersToOneMachine(specFlags)
 			opts.Accept = cluster.Agreeing(specFlags)
 			if opts.Program, err = os.Executable(); err != nil {
 				return err

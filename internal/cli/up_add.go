@@ -19,10 +19,10 @@ import (
 )
 
 // addFlags are those with which `up` adds nodes to a running cluster.
-var addFlags = []string{"add-spares", "add-leaves", "add-mids", "add-roots"}
+var addFlags = []string{"add-spares", "add-leaves", "add-mids", "add-roots", "add-workers"}
 
 func registerAddFlags(flags *pflag.FlagSet, more *topology.Counts) {
-	for i, count := range []*int{&more.Storage, &more.Leaves, &more.Mids, &more.Roots} {
+	for i, count := range []*int{&more.Storage, &more.Leaves, &more.Mids, &more.Roots, &more.Workers} {
 		flags.IntVar(count, addFlags[i], 0, "start this many more "+strings.TrimPrefix(addFlags[i], "add-")+" in the cluster that is running in DIR")
 	}
 }

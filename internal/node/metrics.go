@@ -27,6 +27,8 @@ func (n *node) registerMetrics() {
 	n.gauge("connections_open", "Connection slots in use.", func() int64 { return int64(n.gate.Open()) })
 	n.gauge("connection_slots", "Client connections that fit without drawing on the ledger.",
 		func() int64 { return int64(n.gate.Slots()) })
+	n.gauge("yielding", "1 while bulk work yields, since the node has lately seen or heard of writes or small queries.",
+		func() int64 { return int64(min(1, n.network.Foreground().Left())) })
 	n.gauge("moved_shards", "Shards of which this node knows that a seat has changed hands.",
 		func() int64 { return int64(len(n.topology.Snapshot().Layout().Seats)) })
 

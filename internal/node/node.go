@@ -20,6 +20,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/operator"
+	"kestrelgrid.example/sluice/internal/base/priority"
 	"kestrelgrid.example/sluice/internal/httpapi/gate"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/link/auth"
@@ -96,6 +97,9 @@ type node struct {
 // Run serves until ctx ends, and then drains. It limits the memory and cores of the whole process.
 func Run(ctx context.Context, cfg Config) error {
 	slog.SetDefault(cfg.Log) // for fault.Contain
+	if cfg.Self.Role == topology.Worker {
+		lowerPriority(cfg.Log)
+	}
 	heap := fitRuntime(divide(cfg.Self))
 	defer runtime.KeepAlive(newBallast(cfg.Self))
 	var credentials *auth.Folder
@@ -112,6 +116,14 @@ func Run(ctx context.Context, cfg Config) error {
 		if end(nil); err != nil || ctx.Err() != nil || !errors.Is(context.Cause(running), errMoved) {
 			return err
 		}
+	}
+}
+
+func lowerPriority(log *slog.Logger) {
+	if how, err := priority.Lower(); err != nil {
+		log.Warn("the worker runs at normal priority, so its tasks will delay writes and small queries", "error", err)
+	} else {
+		log.Info("the worker runs at low priority", "how", how)
 	}
 }
 
@@ -157,6 +169,9 @@ func run(ctx context.Context, end context.CancelCauseFunc, cfg Config, heap *hea
 	n.network = transport.NewNetwork(transport.Config{Topology: n.topology, Self: cfg.Self, Ledger: n.ledger,
 		TLS: peerTLS, Operator: n.guard.Operator, Log: cfg.Log})
 	defer n.network.Close()
+	if cfg.Self.Role != topology.Worker {
+		priority.YieldTo(n.network.Foreground())
+	}
 	if credentials != nil {
 		go n.recheckLinks(ctx, credentials)
 	}

@@ -96,10 +96,10 @@ func (q *queryServer) registerMetrics(n *node) {
 	n.metrics.MustRegister(q.writer)
 	n.gauge("suspects", "Nodes that this server routes around.",
 		func() int64 { return int64(len(q.engine.Suspects())) })
-	n.gauge("large_result_rate_bytes", "Bytes a second to which large results are held, or 0 while they need not yield.",
-		func() int64 { return int64(n.network.InFlight().Rate) })
+	n.gauge("large_result_rate_bytes", "Always 0, since large results are no longer held to a rate. See sluice_yielding.",
+		func() int64 { return 0 })
 	n.gauge("in_flight_limit_bytes", "Bytes of large results that this server may have asked for and not received.",
-		func() int64 { return int64(n.network.InFlight().Bound) })
+		func() int64 { return int64(n.network.InFlightBound()) })
 	n.counter("input_switches_total", "Inputs that moved to another node.",
 		func() int64 { return q.engine.Stats().Switches })
 	n.counter("input_races_total", "Spares opened beside a slow input.", func() int64 { return q.engine.Stats().Races })

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/priority"
 	"kestrelgrid.example/sluice/internal/base/reuse"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -155,6 +156,7 @@ func (p *pool) start() (started bool, err error) {
 	}
 	b := p.filling
 	go func() {
+		priority.Yield() // a query with more than one batch is not small
 		env := unlimited(p.checkStopped)
 		env.Sparse = p.env.Sparse
 		b.done <- fault.Contain(func() error { return b.compute(env, recordsIn(b.records)) })

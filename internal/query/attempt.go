@@ -112,8 +112,6 @@ func (a *attempt) endedAt() time.Time {
 	return seen.EndedAt
 }
 
-func (a *attempt) isHeld() bool { return a != nil && a.stream.IsHeld() }
-
 // poll returns the next frame if it has come. If that frame is too large for the window, it makes room.
 func (a *attempt) poll() (transport.Frame, error) {
 	frame, ok, err := a.stream.Poll()
@@ -148,7 +146,7 @@ func (a *attempt) probe() hedge.Signs {
 	a.seen = now
 	a.stream.Probe()
 	return hedge.Signs{
-		Heard: now.Heard != before.Heard, Worked: now.Work != before.Work || a.isHeld(), Blocked: now.WaitsFor != "",
+		Heard: now.Heard != before.Heard, Worked: now.Work != before.Work, Blocked: now.WaitsFor != "",
 		Unanswered: now.Unanswered, RoundTrip: now.RoundTrip, LinkBytes: a.stream.LinkBytes(),
 	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
-	"kestrelgrid.example/sluice/internal/query/admission"
 )
 
 // What a query can wait for, beside a node.
@@ -18,8 +17,6 @@ const (
 	WaitsForClient = "client"
 	WaitsForBudget = "budget"
 	WaitsForTurn   = "turn"
-	// WaitsForPriority is for a large result that yields to writes and small queries.
-	WaitsForPriority = "priority"
 )
 
 // QueryStatus describes a client's query.
@@ -80,8 +77,6 @@ func (r *Result) status() QueryStatus {
 	case s.WaitsFor != "":
 	case d.isFull() || d.outcome != nil:
 		s.WaitsFor = WaitsForClient
-	case s.Bytes > admission.SmallBytes && r.engine.cfg.Network.InFlight().Rate > 0: // each of its waits is too short to show
-		s.WaitsFor = WaitsForPriority
 	}
 	return s
 }

@@ -194,7 +194,6 @@ func (in *input) reopen(a *attempt) {
 
 // accept takes a's frame. A frame without a buffer is the end of the stream.
 func (in *input) accept(a *attempt, frame transport.Frame) error {
-	in.hedge.Excuse(time.Now(), a.stream.HeldUp())
 	in.hedge.Delivered(time.Now(), a.node, frame.Starved, a.stream.LinkBytes())
 	if a.id != in.streamID {
 		in.streamID, in.standing = a.id, a.standing
@@ -237,16 +236,10 @@ func (in *input) tick() error {
 	if signs.Worked {
 		r.out.Worked()
 	}
-	switch a := in.primary; {
-	case a == nil:
+	if a := in.primary; a == nil {
 		r.out.WaitsFor(m.Route.String())
-	case a.isHeld():
-		r.out.WaitsFor(WaitsForPriority)
-	default:
+	} else {
 		r.out.WaitsFor(cmp.Or(a.seen.WaitsFor, a.node.Name))
-	}
-	if in.primary != nil {
-		m.Excuse(time.Now(), in.primary.stream.HeldUp())
 	}
 	if in.sawPause { // the other streams' ends may come later than this one's
 		r.reopenUnheard()

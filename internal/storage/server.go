@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/priority"
 	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/transport"
@@ -55,14 +56,15 @@ type Config struct {
 // A Server answers the leaves.
 type Server struct {
 	*feed.Server
-	cfg     Config
-	tallies tallies
-	samples atomic.Int64
+	cfg        Config
+	tallies    tallies
+	samples    atomic.Int64
+	foreground *priority.Foreground
 }
 
 // NewServer starts serving streams on cfg.Network.
 func NewServer(cfg Config) *Server {
-	s := &Server{cfg: cfg}
+	s := &Server{cfg: cfg, foreground: cfg.Network.Foreground()}
 	s.tallies.cores, s.tallies.oneCore = semaphore.NewWeighted(int64(tallyCores())), semaphore.NewWeighted(1)
 	s.Server = feed.NewServer(cfg.Network, s.serve)
 	return s
@@ -103,7 +105,12 @@ func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	}
 	sc.filter = filter.WithContext(ctx, func() { _ = sc.pump.Working() }) // it fails only when ctx has ended
 	sc.pump = feed.NewPump(ctx, out, account, parking)
-	return sc.pump.Run(req.Request, sc.open)
+	err = sc.pump.Run(req.Request, sc.open)
+	// The parts of a large job may be as brief, but each has a range of keys, or takes a sample of them.
+	if err == nil && sc.held < feed.MinSlice && req.After.IsZero() && len(req.Through) == 0 && req.Thin <= 1 {
+		s.foreground.Note()
+	}
+	return err
 }
 
 // admit returns a stream's account, from which its compiled selectors are already paid.

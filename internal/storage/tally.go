@@ -16,6 +16,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/memo"
+	"kestrelgrid.example/sluice/internal/base/priority"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -279,7 +280,11 @@ func (t *tallySource) read(ctx context.Context, req stream.Scan, isLong bool, vi
 			return err
 		}
 		defer source.Close()
+		var slice priority.Slice
 		for n := 0; ; n++ {
+			if n%16 == 0 {
+				slice.Check()
+			}
 			record, err := source.Next()
 			switch {
 			case ctx.Err() != nil:

@@ -1,6 +1,6 @@
 # Writes and small queries slow down beside many exporting servers
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** the model that ran [the night in a bucket](../the-night-in-a-bucket.md).
 
@@ -10,7 +10,7 @@ others take 1.6 times as long beside one exporting server, 2.5 beside 8, and 4.8
 
 **Cause.** Each server's target for the delay rises as its bound falls, so that servers share a queue evenly. Many servers with small bounds then tolerate a long queue together.
 
-**Fix.** Only for calls of 10 ms or so. The servers that take writes [say when those are late](../yielding-to-late-writes.md), and all exporting servers then slow down by the same share. Calls take 1.3, 1.5 and 1.6 times as long in those three cases.
+**A first fix** helped only calls of 10 ms or so. The servers that take writes [say when those are late](../yielding-to-late-writes.md), and all exporting servers then slow down by the same share. Calls take 1.3, 1.5 and 1.6 times as long in those three cases.
 Small queries have [no such signal](exports-on-full-cores-delay-writes.md).
 
 The first test had calls of 1 ms, which take 5.6 times as long beside 64 servers, since a call that is under 20 ms late holds nothing back. We tried three rules in the simulation:
@@ -23,4 +23,6 @@ The first test had calls of 1 ms, which take 5.6 times as long beside 64 servers
 
 Lateness cannot tell a link's queue, which a slightly lower rate would empty, from busy cores.
 
-**Test.** `TestResultsTakeWhatWritesLeaveOfTheCores` has calls of 10 ms. `TestWritesComeFirstBesideManyExportingServers` and `TestBesideWritesTheQueueIsShort` had been removed, and are back with their limits, as expected failures.
+**Fix.** The two are now [dealt with apart](../bulk-work-at-low-priority.md). The scheduler divides the cores. On links, the target beside writes is 0.4 ms, plus the path's own jitter and an eighth of its round trip.
+
+**Test.** `TestBesideWritesTheQueueIsShort`, with its limits unchanged. `TestWritesComeFirstBesideManyExportingServers` now runs eight real workers on one core.

@@ -1,6 +1,7 @@
 // Package cgroup caps and measures the memory of processes with Linux control
 // groups, v1 or v2. It makes groups only below the caller's own, so whatever
-// limits the caller has still hold for the processes that it starts.
+// limits the caller has still hold for the processes that it starts. It also
+// finds the group by which the scheduler ranks a process.
 package cgroup
 
 import (
@@ -19,10 +20,7 @@ type Group string
 
 func (g Group) file(name string) string { return filepath.Join(string(g), name) }
 
-func (g Group) isV2() bool {
-	_, err := os.Stat(g.file("cgroup.controllers"))
-	return err == nil
-}
+func (g Group) isV2() bool { return g.has("cgroup.controllers") }
 
 // Exists reports whether the group is there.
 func (g Group) Exists() bool {

@@ -30,7 +30,7 @@ func TestLocate(t *testing.T) {
 		"not mounted":     {"4:memory:/a\n", v2Mount, ""},
 		"nothing":         {"", "", ""},
 	} {
-		if got, err := locate(c.memberships, c.mounts); got != c.want || (err == nil) != (c.want != "") {
+		if got, err := locate("memory", c.memberships, c.mounts); got != c.want || (err == nil) != (c.want != "") {
 			t.Errorf("%s: got %q, %v; want %q", name, got, err, c.want)
 		}
 	}
@@ -40,7 +40,7 @@ func FuzzLocate(f *testing.F) {
 	f.Add("4:memory:/a\n0::/b\n")
 	f.Add("0::/../x\n")
 	f.Fuzz(func(t *testing.T, memberships string) {
-		if got, err := locate(memberships, v1Mounts+v2Mount); err == nil && !strings.HasPrefix(string(got), "/cg/") {
+		if got, err := locate("memory", memberships, v1Mounts+v2Mount); err == nil && !strings.HasPrefix(string(got), "/cg/") {
 			t.Fatalf("%q is outside the mounts", got)
 		}
 	})
@@ -123,6 +123,35 @@ func TestTheKernelEnforcesTheCap(t *testing.T) {
 		usage, err := group.Usage()
 		if err != nil || usage.OOMKills != c.kills || (runErr != nil) != (c.kills > 0) {
 			t.Errorf("a buffer of %s ended with %v; usage is %+v, %v; want %d kills", c.buffer, runErr, usage, err, c.kills)
+		}
+	}
+}
+
+func TestTheGroupThatRanksAProcess(t *testing.T) {
+	self := strconv.Itoa(os.Getpid())
+	v2 := func(dir string, files ...string) Group {
+		all := map[string]string{"cgroup.controllers": "", "cgroup.procs": self}
+		for _, name := range files {
+			all[name] = ""
+		}
+		return fake(t, dir, all)
+	}
+	top := v2(t.TempDir())
+	slice := fake(t, string(v2(top.file("slice"), "cgroup.type", "cpu.weight")), map[string]string{"cgroup.procs": ""})
+	for name, c := range map[string]struct {
+		own            Group
+		isTop, isAlone bool
+	}{
+		"v2, without the controller": {v2(top.file("plain"), "cgroup.type"), true, false},
+		"v2, a unit with a weight":   {v2(slice.file("worker"), "cgroup.type", "cpu.weight"), false, true},
+		"v2, below a shared group":   {v2(slice.file("node"), "cgroup.type"), false, false},
+		"v2, a container":            {v2(t.TempDir(), "cgroup.type", "cpu.weight"), false, true},
+		"v1, the top":                {fake(t, t.TempDir(), map[string]string{"release_agent": "", "cpu.shares": "", "cgroup.procs": "1 " + self}), true, false},
+		"v1, a container":            {fake(t, t.TempDir(), map[string]string{"cpu.shares": "", "cgroup.procs": self}), false, true},
+		"v1, a shared container":     {fake(t, t.TempDir(), map[string]string{"cpu.shares": "", "cgroup.procs": "1 " + self}), false, false},
+	} {
+		if got := c.own.scheduledAs(); got.IsTop() != c.isTop || got.HasOnlyCaller() != c.isAlone {
+			t.Errorf("%s: the group is the top: %t, and has only the caller: %t", name, got.IsTop(), got.HasOnlyCaller())
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package cgroup
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,7 +9,9 @@ import (
 )
 
 // Own returns the calling process's memory cgroup.
-func Own() (Group, error) {
+func Own() (Group, error) { return ownWith("memory") }
+
+func ownWith(controller string) (Group, error) {
 	memberships, err := os.ReadFile("/proc/self/cgroup")
 	if err != nil {
 		return "", fmt.Errorf("this system has no cgroups: %w", err)
@@ -19,17 +20,17 @@ func Own() (Group, error) {
 	if err != nil {
 		return "", err
 	}
-	return locate(string(memberships), string(mounts))
+	return locate(controller, string(memberships), string(mounts))
 }
 
-// locate finds a process's memory cgroup from its cgroup and mountinfo files (see proc(5)).
-func locate(memberships, mounts string) (Group, error) {
+// locate finds a process's cgroup for a controller from its cgroup and mountinfo files (see proc(5)).
+func locate(controller, memberships, mounts string) (Group, error) {
 	var fsType, path string
 	for line := range strings.Lines(memberships) {
 		fields := strings.SplitN(strings.TrimSuffix(line, "\n"), ":", 3)
 		switch {
 		case len(fields) < 3:
-		case hasMemory(fields[1]):
+		case lists(fields[1], controller):
 			fsType, path = "cgroup", fields[2]
 		case fields[1] == "" && fsType == "":
 			// Where both versions are mounted, a controller that v1 has is absent from v2.
@@ -40,7 +41,7 @@ func locate(memberships, mounts string) (Group, error) {
 		before, after, _ := strings.Cut(line, " - ")
 		mount, filesystem := strings.Fields(before), strings.Fields(after)
 		if len(mount) < 5 || len(filesystem) < 3 || filesystem[0] != fsType ||
-			fsType == "cgroup" && !hasMemory(filesystem[2]) {
+			fsType == "cgroup" && !lists(filesystem[2], controller) {
 			continue
 		}
 		// A container may see only a subtree of the hierarchy.
@@ -50,9 +51,9 @@ func locate(memberships, mounts string) (Group, error) {
 			return Group(filepath.Join(mountPoint, below)), nil
 		}
 	}
-	return "", errors.New("no memory cgroup is mounted for this process")
+	return "", fmt.Errorf("no %s cgroup is mounted for this process", controller)
 }
 
-func hasMemory(controllers string) bool {
-	return slices.Contains(strings.Split(controllers, ","), "memory")
+func lists(controllers, controller string) bool {
+	return slices.Contains(strings.Split(controllers, ","), controller)
 }

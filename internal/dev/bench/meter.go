@@ -19,7 +19,7 @@ const (
 )
 
 func roles() []topology.Role {
-	return []topology.Role{topology.Storage, topology.Leaf, topology.Mid, topology.Root}
+	return []topology.Role{topology.Storage, topology.Leaf, topology.Mid, topology.Root, topology.Worker}
 }
 
 // A meter watches what the nodes use, by the OS's figures, from its start to its stop.

@@ -74,7 +74,8 @@ func TestUpDescribesItsNodes(t *testing.T) {
 		}
 	}
 	want := "root-0 root <nil>, mid3-0 mid <nil>, mid-0 mid <nil>, mid-1 mid <nil>, leaf-0 leaf <nil>, leaf-1 leaf <nil>, " +
-		"storage-0-a storage 0, storage-0-b storage 0, storage-0-c storage 0, storage-1-a storage 1, storage-1-b storage 1, storage-1-c storage 1"
+		"storage-0-a storage 0, storage-0-b storage 0, storage-0-c storage 0, storage-1-a storage 1, storage-1-b storage 1, storage-1-c storage 1, " +
+		"worker-0 worker <nil>, worker-1 worker <nil>"
 	if got := strings.Join(summary, ", "); got != want || file.URL != file.Nodes[0]["url"] {
 		t.Fatalf("cluster.json has the url %s and the nodes %s", file.URL, got)
 	}

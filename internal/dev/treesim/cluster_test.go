@@ -39,8 +39,8 @@ type setup struct {
 	children int
 	// heavy is how many of a schedule's series have large keys.
 	heavy int
-	// lateWrites makes every replica say that writes are late.
-	lateWrites bool
+	// hasWrites makes every replica say that it takes writes.
+	hasWrites bool
 	// ledger is each node's capacity, unless ledgers names another.
 	ledger  int64
 	ledgers map[string]int64
@@ -205,8 +205,8 @@ func (c *cluster) start(name string) {
 				return s, nil
 			}),
 		})
-		if c.lateWrites {
-			p.network.HearLate(time.Now().Add(24 * time.Hour))
+		if c.hasWrites {
+			p.network.Foreground().Extend(time.Now().Add(24 * time.Hour))
 		}
 	} else {
 		p.engine = query.NewEngine(query.Config{

@@ -2,7 +2,6 @@ package treesim
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,7 +23,7 @@ func (c *cluster) rootQueue() (passed totals) {
 	return passed
 }
 
-func (c *cluster) yields(name string) bool { return c.process(name).network.InFlight().Rate > 0 }
+func (c *cluster) yields(name string) bool { return c.process(name).network.Foreground().Left() > 0 }
 
 // The windows hold the whole result. Neither a first grant, a probe, a spare nor a move may ask for all that at once.
 func TestATaskFillsItsLinkWithAShortQueue(t *testing.T) {
@@ -101,7 +100,7 @@ func TestSmallFramesDoNotOverfillASlowLink(t *testing.T) {
 	})
 }
 
-func TestAnExportHasNoPauseUntilWritesAreLate(t *testing.T) {
+func TestAnExportHasNoPauseAndHearsOfWrites(t *testing.T) {
 	long.Only(t)
 	for name, link := range map[string]float64{"large frames": largeFramesLink, "small frames": smallFramesLink} {
 		s := fleet(8, 1)
@@ -119,7 +118,7 @@ func TestAnExportHasNoPauseUntilWritesAreLate(t *testing.T) {
 			}
 			for _, node := range c.topology.Nodes {
 				if node.Role == topology.Storage {
-					c.process(node.Name).network.HearLate(time.Now().Add(time.Hour))
+					c.process(node.Name).network.Foreground().Extend(time.Now().Add(time.Hour))
 				}
 			}
 			if export(); !yielded {
@@ -129,60 +128,17 @@ func TestAnExportHasNoPauseUntilWritesAreLate(t *testing.T) {
 	}
 }
 
-// The server that runs the task takes no writes. Only the storage nodes hear that they are late.
+// The server that runs the task takes no writes. Only the storage nodes see them.
 func TestTasksYieldToWritesThatTheirServerNeverSees(t *testing.T) {
 	s := fleet(1)
-	s.task, s.lateWrites = true, true
-	scenario(t, "late writes", s, func(t *testing.T, c *cluster) {
+	s.task, s.hasWrites = true, true
+	scenario(t, "writes", s, func(t *testing.T, c *cluster) {
 		yielded := false
 		for range 3 {
 			c.mustRead(allRanges(), func(int) { yielded = yielded || c.yields("root-0") })
 		}
 		if !yielded {
 			t.Error("the task never heard of the writes")
-		}
-	})
-}
-
-// So many tasks share the least pace that each merge waits longer for its grants than for a node that is stuck.
-func TestAStreamThatWaitsForItsGrantIsNotReplaced(t *testing.T) {
-	s := fleet(1)
-	s.task, s.lateWrites = true, true
-	scenario(t, "64 tasks", s, func(t *testing.T, c *cluster) {
-		c.export(nil)
-		c.fabric.change(func() { c.fabric.latency = 10 * time.Millisecond }) // which passes for a queue
-		c.export(nil)
-		races := c.races()
-		var tasks sync.WaitGroup
-		for shard := range fleetShards {
-			tasks.Go(func() {
-				req := everything()
-				req.Shards = []int{shard}
-				if err := c.readFrom(t.Context(), c.topology.Node("root-0"), req, &reading{}, func() {}); err != nil {
-					t.Error(err)
-				}
-			})
-		}
-		if tasks.Wait(); c.races() > races || len(c.suspects()) > 0 {
-			t.Errorf("%d spares were opened, and %v blamed", c.races()-races, c.suspects())
-		}
-	})
-}
-
-// Each wait for the pace is shorter than a tick, but together they are most of the time.
-func TestAStreamThatIsPacedIsNotTakenForSlow(t *testing.T) {
-	r, s := rand.New(rand.NewPCG(1, 1)), fleet(1)
-	s.shape.Shards, s.data, s.task, s.lateWrites = 1, newDataset(1), true, true
-	for n := range 4000 {
-		s.data.add(heavySeries(r, n, 1, 2<<10), nil)
-	}
-	scenario(t, "one shard", s, func(t *testing.T, c *cluster) {
-		c.export(nil)
-		c.fabric.change(func() { c.fabric.latency = 2 * time.Millisecond }) // which passes for a queue
-		c.export(nil)
-		races := c.races()
-		if c.export(nil); c.races() > races {
-			t.Errorf("%d spares were opened", c.races()-races)
 		}
 	})
 }
@@ -211,17 +167,17 @@ func TestTasksBeginAtDifferentShards(t *testing.T) {
 
 // Every replica takes longer for its first read than a grant's lease lasts.
 func TestColdDisksAreNoStragglers(t *testing.T) {
-	for _, lateWrites := range []bool{false, true} {
+	for _, hasWrites := range []bool{false, true} {
 		s := fleet(1)
 		var warm sync.Map
-		s.task, s.lateWrites = true, lateWrites
+		s.task, s.hasWrites = true, hasWrites
 		s.work = func(node string) time.Duration {
 			if _, isWarm := warm.LoadOrStore(node, true); isWarm {
 				return 0
 			}
 			return 300 * time.Millisecond
 		}
-		scenario(t, fmt.Sprint("lateWrites: ", lateWrites), s, func(t *testing.T, c *cluster) {
+		scenario(t, fmt.Sprint("hasWrites: ", hasWrites), s, func(t *testing.T, c *cluster) {
 			took := c.export(nil)
 			if t.Logf("took %v", took); c.races() > 0 || len(c.suspects()) > 0 {
 				t.Errorf("%d spares were opened, and %v blamed", c.races(), c.suspects())

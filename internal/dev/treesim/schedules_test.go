@@ -90,7 +90,7 @@ func runSchedule(t *testing.T, seed uint64, newRequest requestMaker, mishaps []m
 	}
 
 	t.Logf("%+v, %d series, harsh %v, step %d %s, content %d, after %.60s %d", c.shape, len(c.data.saved), harsh, req.Step, req.Agg, req.Content, req.After.Key, req.After.Time)
-	t.Logf("%d machines at %v, task %v with %d children, lateWrites %v", c.machines, c.link, c.task, c.children, c.lateWrites)
+	t.Logf("%d machines at %v, task %v with %d children, hasWrites %v", c.machines, c.link, c.task, c.children, c.hasWrites)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()
 	var faults sync.WaitGroup
@@ -165,7 +165,7 @@ func (s setup) withRandomMachines() setup {
 	if r.IntN(2) == 0 {
 		return s
 	}
-	s.machines, s.link, s.lateWrites = 1+r.IntN(6), float64(r.IntN(4))*5e6, r.IntN(2) == 0
+	s.machines, s.link, s.hasWrites = 1+r.IntN(6), float64(r.IntN(4))*5e6, r.IntN(2) == 0
 	s.task, s.children = r.IntN(4) > 0, r.IntN(9)
 	s.heavy = 200 * r.IntN(3)
 	for n := range s.heavy {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/priority"
 	"kestrelgrid.example/sluice/internal/httpapi/gate"
 )
 
@@ -48,6 +49,9 @@ func NewBulkWriter(w http.ResponseWriter, r *http.Request) *Writer {
 func (w *Writer) Write(p []byte) (int, error) {
 	total := 0
 	for part := range slices.Chunk(p, stallBytes) {
+		if w.written > stallBytes { // no small query's result is so large
+			priority.Yield()
+		}
 		began := w.extend()
 		if w.request != nil {
 			gate.Expect(w.request, len(part))

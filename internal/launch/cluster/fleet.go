@@ -32,22 +32,26 @@ type Fleet struct {
 //
 // It deals the nodes out to the machines in turn, and storage nodes to the racks in turn. So every tier
 // is spread evenly, and a shard's replicas, which are neighbours in the list, land in different racks.
-// With sites, the query servers take turns among those too.
+// With sites, the query servers take turns among those too. Every machine but the RootHosts gets its workers.
 func (f Fleet) Plan(spec Spec) (*topology.Topology, error) {
 	if err := errors.Join(spec.Validate(), f.validate(spec.Sites)); err != nil {
 		return nil, err
 	}
-	t := spec.newTopology()
+	t := spec.newTopology(len(f.Hosts))
 	t.NoRacks = f.NoRacks
 	rackOf := f.racksByHost(spec.Sites)
-	dealt, roots := 0, 0
+	dealt, roots, workers := 0, 0, 0
 	placed := make(map[string]int)
 	for _, n := range t.Nodes {
 		var host string
-		if n.Role == topology.Root && len(f.RootHosts) > 0 {
+		switch {
+		case n.Role == topology.Worker:
+			host = f.Hosts[workers%len(f.Hosts)]
+			workers++
+		case n.Role == topology.Root && len(f.RootHosts) > 0:
 			host = f.RootHosts[roots%len(f.RootHosts)]
 			roots++
-		} else {
+		default:
 			host = f.deal(dealt, len(spec.Sites) > 0 || n.Role == topology.Storage && !f.NoRacks)
 			dealt++
 		}

@@ -120,11 +120,12 @@ func (l *launcher) startProcess(_ context.Context, node *Node) error {
 		argv = append(argv, "--credentials", l.state.Credentials)
 	}
 	pid, err := launch{
-		argv:     append(argv, l.state.NodeFlags...),
-		schedule: scheduleFor(node.Role, len(l.state.Nodes), runtime.NumCPU()),
-		cgroup:   node.Cgroup,
-		pidFile:  l.folder.pidFile(node.Name),
-		log:      node.Log,
+		argv:       append(argv, l.state.NodeFlags...),
+		schedule:   scheduleFor(node.Role, len(l.state.Nodes), runtime.NumCPU()),
+		cgroup:     node.Cgroup,
+		pidFile:    l.folder.pidFile(node.Name),
+		log:        node.Log,
+		ownSession: node.Role == topology.Worker,
 	}.start()
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", node.Name, err)

@@ -31,6 +31,7 @@ func TestPlanSpreadsEveryTier(t *testing.T) {
 		}
 		for role, hosts := range map[topology.Role][]string{
 			topology.Root: fleet.RootHosts, topology.Mid: fleet.Hosts, topology.Leaf: fleet.Hosts, topology.Storage: fleet.Hosts,
+			topology.Worker: fleet.Hosts,
 		} {
 			load := make(map[string]int)
 			for _, n := range top.Nodes {
@@ -87,7 +88,7 @@ func TestARestartMayChangeWhatOnlyChangesSpeedOrRights(t *testing.T) {
 		if err := flags.Parse(args); err != nil {
 			t.Fatal(err)
 		}
-		top := existing.newTopology()
+		top := existing.newTopology(1)
 		spec.amend(top)
 		return top, Agreeing(flags)(existing)
 	}
@@ -142,7 +143,7 @@ func TestSpecSurvivesItsTopology(t *testing.T) {
 			Synthetic: topology.Synthetic{Series: 9, Seed: 3, Noise: true},
 			ShardBy:   "device", Colocate: []string{"power"}, ExportTo: []string{"https://s3.example.net/"},
 		}
-		if got := SpecOf(want.newTopology()); !reflect.DeepEqual(got, want) {
+		if got := SpecOf(want.newTopology(1)); !reflect.DeepEqual(got, want) {
 			t.Errorf("got %+v, want %+v", got, want)
 		}
 	}

@@ -101,11 +101,12 @@ func (p pidFile) awaitExit(ctx context.Context, patience time.Duration) (pid int
 
 // A launch is everything that decides how a node's process starts.
 type launch struct {
-	argv     []string
-	schedule schedule
-	cgroup   cgroup.Group
-	pidFile  pidFile
-	log      string
+	argv       []string
+	schedule   schedule
+	cgroup     cgroup.Group
+	pidFile    pidFile
+	log        string
+	ownSession bool
 }
 
 // launchScript enters the cgroup before the program is loaded, so that all of its
@@ -146,7 +147,8 @@ func (l launch) start() (int, error) {
 	}
 	// A process group keeps the terminal's Ctrl-C away. A session would too, but
 	// Linux shares the processors between sessions first, which would give a crowd of nodes the whole machine.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	// A worker needs one for that very reason, and lowers its weight. It then yields to nodes of any shell.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: !l.ownSession, Setsid: l.ownSession}
 	if err := cmd.Start(); err != nil {
 		return 0, err
 	}

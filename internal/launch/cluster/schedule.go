@@ -22,20 +22,21 @@ const leastProcs = 4
 // scheduleFor returns the schedule of a node on a machine with the given load.
 //
 // Nodes that each spread over all the cores wake threads that have little to do, so
-// each gets twice its share. A root also formats text, and keeps them all.
+// each gets twice its share. A root also formats text and a worker encodes, so they keep all the cores.
 //
 // In a crowd, the nodes themselves fill the cores, and more threads in each only
-// cost wake-ups and process ids. All have one niceness: storage nodes take the
-// writes, and leaves serve small queries, so neither may rank below an export.
-// The few mids keep several threads, so that one task of an in-cluster export fills a machine.
+// cost wake-ups and process ids. The few mids and workers keep several threads,
+// so that one task of an in-cluster export fills a machine.
 func scheduleFor(role topology.Role, nodes, cores int) schedule {
 	switch crowded := nodes > max(4*cores, 32); {
 	case role == topology.Root:
 		return schedule{}
-	case crowded && role == topology.Mid:
+	case crowded && (role == topology.Mid || role == topology.Worker):
 		return schedule{procs: 2 * leastProcs, slack: time.Millisecond}
 	case crowded:
 		return schedule{procs: 1, slack: time.Millisecond}
+	case role == topology.Worker:
+		return schedule{}
 	default:
 		return schedule{procs: max(leastProcs, 2*cores/nodes)}
 	}

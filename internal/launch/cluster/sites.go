@@ -7,23 +7,26 @@ import (
 )
 
 // dealToSites gives a site to each new node of a cluster on one machine, where processes stand for machines.
-// Each goes to the first of the sites that have the fewest nodes of its tier. A shard's replicas are neighbours in the
+// Each goes to the first of the sites that have the fewest nodes of its role and tier. A shard's replicas are neighbours in the
 // list, so they get one site each.
 func dealToSites(sites topology.Sites, present, added []*topology.Node) {
 	if len(sites) == 0 {
 		return
 	}
 	type tierInSite struct {
+		role topology.Role
 		tier int
 		site string
 	}
 	counts := map[tierInSite]int{}
 	for _, n := range present {
-		counts[tierInSite{n.Tier, n.Rack}]++
+		counts[tierInSite{n.Role, n.Tier, n.Rack}]++
 	}
 	for _, n := range added {
-		n.Rack = slices.MinFunc(sites, func(a, b string) int { return counts[tierInSite{n.Tier, a}] - counts[tierInSite{n.Tier, b}] })
-		counts[tierInSite{n.Tier, n.Rack}]++
+		n.Rack = slices.MinFunc(sites, func(a, b string) int {
+			return counts[tierInSite{n.Role, n.Tier, a}] - counts[tierInSite{n.Role, n.Tier, b}]
+		})
+		counts[tierInSite{n.Role, n.Tier, n.Rack}]++
 	}
 }
 

@@ -21,7 +21,10 @@ import (
 // maxTierServers catches a slip of the finger before it fills memory.
 const maxTierServers = 1 << 16
 
-const sparesFlag = "spares"
+const sparesFlag, workersFlag = "spares", "workers"
+
+// DefaultWorkers lets a machine begin a task while its last one ends, and go on when one of its workers dies.
+const DefaultWorkers = 2
 
 // The flags that a restart may change.
 const (
@@ -38,6 +41,8 @@ type Spec struct {
 	Shards, Spares int
 	// The query servers of each tier. A tier below the roots may be left out.
 	Leaves, Mids, UpperMids, Roots int
+	// Workers is how many run on each machine.
+	Workers int
 	// The budget of each query server, and of each storage node.
 	Memory, StorageMemory int64
 	Synthetic             topology.Synthetic
@@ -53,7 +58,7 @@ type Spec struct {
 // DefaultSpec returns a small cluster with three tiers.
 func DefaultSpec() Spec {
 	return Spec{
-		Shards: 4, Leaves: 4, Mids: 2, Roots: 1,
+		Shards: 4, Leaves: 4, Mids: 2, Roots: 1, Workers: DefaultWorkers,
 		Memory: 2 << 30, StorageMemory: 2 << 30,
 		Synthetic: topology.Synthetic{Seed: 1},
 	}
@@ -70,6 +75,7 @@ func (s *Spec) Flags() *pflag.FlagSet {
 	f.IntVar(&s.UpperMids, "upper-mids", s.UpperMids,
 		"number of servers in a fourth tier, between the mids and the roots")
 	f.IntVar(&s.Roots, "roots", s.Roots, "number of root servers")
+	f.IntVar(&s.Workers, workersFlag, s.Workers, "number of workers on each machine, which do in-cluster exports and backups at low priority")
 	f.StringSliceVar((*[]string)(&s.Sites), "sites", s.Sites,
 		"the `names` of three data centres, in the order in which they should lead; each gets a replica of every shard, and a root")
 	f.Var((*sizeValue)(&s.Memory), "memory", "each query server's budget and cap, 64MiB or more")
@@ -107,6 +113,15 @@ func (s *Spec) FitDefaultsToSites(given *pflag.FlagSet) {
 	}
 }
 
+// FitWorkersToOneMachine gives a machine that runs the whole cluster more workers, unless their number was given.
+// Each site needs one. And a task has a window for each shard, so with many shards the tasks that fill the cores need more memory.
+func (s *Spec) FitWorkersToOneMachine(given *pflag.FlagSet) {
+	const shardsPerWorker, most = 100, 8
+	if !given.Changed(workersFlag) {
+		s.Workers = max(s.Workers, len(s.Sites), min(s.Shards/shardsPerWorker, most))
+	}
+}
+
 // Agreeing returns a check that an existing cluster contradicts none of the flags that were given.
 func Agreeing(given *pflag.FlagSet) func(existing Spec) error {
 	return func(existing Spec) error {
@@ -119,7 +134,8 @@ func Agreeing(given *pflag.FlagSet) func(existing Spec) error {
 			if slices.Contains([]string{lookbackFlag, healAfterFlag, colocateFlag, exportToFlag, archiveFlag, keepLocalFlag}, has.Name) {
 				return // These amend the cluster, so they contradict nothing.
 			}
-			if spares, _ := given.GetInt(sparesFlag); has.Name == sparesFlag && spares < existing.Spares {
+			present, mayGrow := map[string]int{sparesFlag: existing.Spares, workersFlag: existing.Workers}[has.Name]
+			if count, _ := given.GetInt(has.Name); mayGrow && count < present {
 				return // The others have been added since.
 			}
 			if f := given.Lookup(has.Name); f.Changed && f.Value.String() != has.Value.String() {
@@ -154,6 +170,8 @@ func (s *Spec) firstMistake() error {
 		return fmt.Errorf("--spares must be from 0 to %d", topology.MaxShards)
 	case slices.Min(tiers) < 0 || slices.Max(tiers) > maxTierServers:
 		return fmt.Errorf("--leaves, --mids, --upper-mids and --roots must be from 0 to %d", maxTierServers)
+	case s.Workers < 0 || s.Workers > math.MaxUint8:
+		return fmt.Errorf("--workers must be from 0 to %d", math.MaxUint8)
 	case s.Roots == 0:
 		return errors.New("--roots must be 1 or more")
 	case s.Mids > 0 && s.Leaves == 0:
@@ -203,10 +221,10 @@ func (s *Spec) amend(t *topology.Topology) (changed bool) {
 
 func (s *Spec) tiers() []int { return []int{s.Leaves, s.Mids, s.UpperMids, s.Roots} }
 
-// newTopology returns a cluster's topology, still without addresses and folders.
-func (s *Spec) newTopology() *topology.Topology {
+// newTopology returns the topology of a cluster on so many machines, still without addresses and folders.
+func (s *Spec) newTopology(machines int) *topology.Topology {
 	tiers := slices.DeleteFunc(s.tiers(), func(servers int) bool { return servers == 0 })
-	t := topology.New(topology.Shape{Shards: s.Shards, Spares: s.Spares, Tiers: tiers})
+	t := topology.New(topology.Shape{Shards: s.Shards, Spares: s.Spares, Tiers: tiers, Workers: s.Workers * machines})
 	t.Synthetic, t.Retention, t.ShardBy, t.Sites = s.Synthetic, s.Retention, s.ShardBy, s.Sites
 	s.amend(t)
 	for _, n := range t.Nodes {
@@ -226,6 +244,11 @@ func SpecOf(t *topology.Topology) Spec {
 		Memory: roots[0].Memory, StorageMemory: t.Replicas(0)[0].Memory, Sites: t.Sites,
 		Synthetic: t.Synthetic, Retention: t.Retention, Lookback: t.Lookback, HealAfter: t.HealAfter,
 		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo, Archive: t.Archive.URL, KeepLocal: t.Archive.KeepLocal,
+	}
+	for _, w := range t.Workers() {
+		if w.Host() == t.Workers()[0].Host() {
+			s.Workers++
+		}
 	}
 	for i, servers := range []*int{&s.Leaves, &s.Mids, &s.UpperMids} {
 		if tier := i + 1; tier < t.Height() {

@@ -152,7 +152,7 @@ func (f *folder) create(ctx context.Context, spec Spec, guard *ports.Guard) (*to
 	if err := spec.Validate(); err != nil {
 		return nil, err
 	}
-	t := spec.newTopology()
+	t := spec.newTopology(1)
 	dealToSites(t.Sites, nil, t.Nodes)
 	disks := f.placeDisks(t)
 	for _, disk := range disks {

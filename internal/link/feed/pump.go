@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/priority"
 	"kestrelgrid.example/sluice/internal/base/quiet"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -83,6 +84,7 @@ type Pump struct {
 	started            bool
 	records            uint // put since the last look at the clock
 
+	slice   priority.Slice
 	oneCore bool
 	copier  copier
 	defers  bool // the source allows copies to be left to the copier
@@ -225,6 +227,7 @@ func (p *Pump) flushIfDue() {
 	if p.records = 0; time.Since(p.begun) >= maxDelay {
 		p.Flush()
 	}
+	p.slice.Check()
 }
 
 // progress tells a parent that has heard nothing for a while how far the source
@@ -234,6 +237,7 @@ func (p *Pump) progress(record stream.Record) error {
 		return context.Cause(p.ctx)
 	}
 	quiet.KeepMonitorAwake() // or a long scan could keep its cancellation from being read
+	p.slice.Check()
 	due := time.Since(p.begun) >= maxDelay
 	if due {
 		p.Flush()

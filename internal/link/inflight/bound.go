@@ -23,16 +23,20 @@ const (
 const (
 	// usualTarget fills a link whose senders are many, and answer unevenly.
 	usualTarget = 40 * time.Millisecond
-	// shortTarget holds for shortTime after writes were late. If they stood in this queue, that ends their wait, and the link stays full.
-	shortTarget, shortTime = 8 * time.Millisecond, time.Minute
+	// Writes and small queries stand in the same queues. Beside them the target is leastTarget, and what they meet on
+	// that path anyway: a pathShare-th of its round trip, and its jitter, up to mostJitter. Less would leave such a link idle.
+	leastTarget, mostJitter = 400 * time.Microsecond, 8 * time.Millisecond
+	pathShare               = 8
+	// jitterSamples is about how many samples the jitter is the mean of.
+	jitterSamples = 32
 )
 
 // A Sample is the answer to a probe that left with a grant.
 type Sample struct {
 	// RoundTrip is the probe's, and Shortest the least that its link has ever taken.
 	RoundTrip, Shortest time.Duration
-	// LateUntil is until when the sender takes writes to be late.
-	LateUntil time.Time
+	// BesideForeground says that the cluster is also serving writes or small queries.
+	BesideForeground bool
 }
 
 // A bound is how many bytes may be in flight. As in LEDBAT, it grows while the queuing delay
@@ -41,16 +45,20 @@ type bound struct {
 	bytes float64
 	// delays are the last few. A standing queue is in all of them, and jitter only in some.
 	delays [4]time.Duration
+	// jitter is how far a delay usually lies above the standing queue.
+	jitter time.Duration
 	// binding says that a grant has had to wait for the bound since the last sample.
 	binding bool
 }
 
-func (b *bound) observe(delay time.Duration, wereLate bool) {
+func (b *bound) observe(s Sample) {
+	delay, target := s.RoundTrip-s.Shortest, usualTarget
 	copy(b.delays[1:], b.delays[:])
 	b.delays[0] = delay
-	target := usualTarget
-	if wereLate {
-		target, delay = shortTarget, slices.Min(b.delays[:])
+	standing := slices.Min(b.delays[:])
+	b.jitter += (min(delay-standing, 4*mostJitter) - b.jitter) / jitterSamples
+	if s.BesideForeground {
+		delay, target = standing, leastTarget+s.Shortest/pathShare+min(b.jitter, mostJitter)
 	}
 	excess := float64(delay) / float64(target) * math.Sqrt(b.bytes/usualBound)
 	room := max(-lateWeight, 1-excess)

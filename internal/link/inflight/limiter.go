@@ -5,8 +5,8 @@
 // grants of one process wait in one line, and leave as earlier ones are answered.
 //
 // The bound finds itself. Now and then a probe leaves with a grant, and its round trip shows the queues on that
-// path, but not the sender's disk. Its answer also says whether writes are late, as a server's [Lateness] has found.
-// The queues are then kept shorter, and while it lasts, grants are paced ever more slowly.
+// path, but not the sender's disk. Beside writes and small queries the queues are kept shorter. The bound protects
+// them on full links. On full cores package priority does.
 package inflight
 
 import (
@@ -35,7 +35,6 @@ const (
 type Limiter struct {
 	mu       sync.Mutex
 	bound    bound
-	pace     pace
 	flying   int                 // the sum over all streams
 	line     []*Stream           // with held credit; those that are needed now stand first
 	machines map[string]*machine // of the open streams
@@ -66,14 +65,11 @@ func NewLimiter() *Limiter {
 
 // Observe takes the answer to a probe that the limiter has asked for.
 func (l *Limiter) Observe(s Sample) {
-	l.update(func(now time.Time) {
-		l.pace.hear(s.LateUntil)
-		l.bound.observe(s.RoundTrip-s.Shortest, now.Sub(l.pace.lateUntil) < shortTime)
-	})
+	l.update(func(time.Time) { l.bound.observe(s) })
 }
 
-// WantsNews reports whether a probe should go with a small grant, and its LateUntil to Hear. A leaf
-// of a wide tree has no large frames of its own, but the root above it must learn of late writes.
+// WantsNews reports whether a probe should go with a small grant. A leaf of a wide tree has no large
+// frames of its own, but it and the root above it must learn of writes and small queries.
 func (l *Limiter) WantsNews() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -85,25 +81,11 @@ func (l *Limiter) WantsNews() bool {
 	return true
 }
 
-// Hear takes the answer to a probe that WantsNews has asked for.
-func (l *Limiter) Hear(lateUntil time.Time) { l.update(func(time.Time) { l.pace.hear(lateUntil) }) }
-
-// State is what a limiter has learnt.
-type State struct {
-	// Bound is how many bytes may be in flight.
-	Bound int
-	// Rate is the bytes a second to which results are held for the sake of writes, or zero if they are not held.
-	Rate float64
-	// LateUntil is until when it takes writes to be late.
-	LateUntil time.Time
-}
-
-// State returns what the limiter has learnt so far.
-func (l *Limiter) State() State {
+// Bound returns how many bytes may be in flight.
+func (l *Limiter) Bound() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.pace.advance(time.Now())
-	return State{int(l.bound.bytes), l.pace.rate(), l.pace.lateUntil}
+	return int(l.bound.bytes)
 }
 
 // update makes a change, and then lets go of all that it allows.
@@ -111,27 +93,18 @@ func (l *Limiter) update(change func(now time.Time)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	l.pace.advance(now)
 	change(now)
 	l.expire(now)
-	for !now.Before(l.pace.paidAt) {
-		at := l.next()
-		if at < 0 {
-			break
-		}
+	for at := l.next(); at >= 0; at = l.next() {
 		l.release(at, now)
 	}
 	if len(l.line) == 0 {
 		return
 	}
-	if l.flying >= int(l.bound.bytes) && !l.pace.paidAt.After(now) {
+	if l.flying >= int(l.bound.bytes) {
 		l.bound.binding = true
 	}
-	due := l.pace.paidAt
-	if !due.After(now) {
-		due = l.leases[0].until
-	}
-	if l.due.IsZero() || due.Before(l.due) {
+	if due := l.leases[0].until; l.due.IsZero() || due.Before(l.due) {
 		l.due = due
 		l.timer.Reset(due.Sub(now))
 	}
@@ -174,9 +147,6 @@ func (l *Limiter) expire(now time.Time) {
 func (l *Limiter) release(at int, now time.Time) {
 	s := l.line[at]
 	l.line = slices.Delete(l.line, at, at+1)
-	if s.isStarved() {
-		s.heldUp, s.neededAt = s.heldUp+now.Sub(s.neededAt), now
-	}
 	g, frames := s.held, max(2, l.room(s.machine)/s.held.Frame)
 	if !s.begun { // a merge cannot begin before it has heard from all its inputs
 		s.begun, frames = true, 1
@@ -188,7 +158,6 @@ func (l *Limiter) release(at int, now time.Time) {
 	s.count(g.Bytes)
 	s.leasedUntil = now.Add(lease)
 	l.leases = append(l.leases, leased{s, s.leasedUntil})
-	l.pace.pay(now, g.Bytes)
 	probe := now.Sub(l.sampled) >= sampleGap
 	if probe {
 		l.sampled = now

@@ -184,28 +184,6 @@ func TestAClosedStreamGetsNothing(t *testing.T) {
 	})
 }
 
-func TestWhileItYieldsEvenANeededStreamKeepsToThePace(t *testing.T) {
-	withLimiter(t, func(l *rig) {
-		const wait = 8 * frame * time.Second / leastRate
-		l.fill().Close()
-		l.pace.share, l.pace.began = leastShare, time.Time{}
-		l.Hear(time.Now().Add(time.Hour))
-		a, needed := l.fill(), l.stream("a1")
-		a.Close()
-		needed.Grant(frames(2))
-		needed.Need()
-		if l.expect(wait-ms, ""); !needed.IsHeld() {
-			l.t.Error("the stream does not say that it is held")
-		}
-		if l.expect(5*ms, "a1:2"); needed.IsHeld() {
-			l.t.Error("the stream is held after its grant has left")
-		}
-		if held := needed.HeldUp(); held != wait {
-			l.t.Errorf("it counts as held for %v", held)
-		}
-	})
-}
-
 func TestProbesAreSpacedOut(t *testing.T) {
 	withLimiter(t, func(l *rig) {
 		s := l.stream("a")
@@ -223,7 +201,7 @@ func TestProbesAreSpacedOut(t *testing.T) {
 func TestABoundThatIsNotUsedDoesNotGrow(t *testing.T) {
 	b := bound{bytes: usualBound}
 	for range 1000 {
-		b.observe(0, false)
+		b.observe(Sample{})
 	}
 	if b.bytes != usualBound {
 		t.Errorf("the bound is %v", b.bytes)
@@ -237,7 +215,7 @@ func TestAFewSickNodesDoNotLowerTheBound(t *testing.T) {
 		if b.binding = true; i%100 < 10 {
 			delay = 10 * time.Second
 		}
-		b.observe(delay, false)
+		b.observe(Sample{RoundTrip: delay})
 	}
 	if b.bytes < usualBound {
 		t.Errorf("the bound is %v", b.bytes)
@@ -247,7 +225,7 @@ func TestAFewSickNodesDoNotLowerTheBound(t *testing.T) {
 func TestTheBoundNeverCloses(t *testing.T) {
 	b := bound{bytes: usualBound}
 	for range 1000 {
-		b.observe(10*time.Second, false)
+		b.observe(Sample{RoundTrip: 10 * time.Second})
 	}
 	if b.bytes != leastBound {
 		t.Errorf("the bound is %v", b.bytes)

@@ -50,7 +50,7 @@ func (w *world) require(t *testing.T, q *queue, want aim) (rates []float64) {
 	full := sum(rates) / q.rate
 	mean, worst := delays()
 	t.Logf("the link is %.2f full, its queue %v on average and %v at the 99th percentile, and the first bound %d KiB",
-		full, mean.Round(ms/10), worst.Round(ms/10), w.merges[0].limiter.State().Bound>>10)
+		full, mean.Round(ms/10), worst.Round(ms/10), w.merges[0].limiter.Bound()>>10)
 	if full < want.full {
 		t.Errorf("the link is only %.2f full", full)
 	}
@@ -80,11 +80,9 @@ func TestATaskFillsAnyLink(t *testing.T) {
 
 // A bound that took jitter for its own queue would sink further with each task.
 func TestJitterDoesNotLowerTheBound(t *testing.T) {
-	for _, wereLate := range []bool{false, true} {
-		simulate(t, fmt.Sprint("after late writes: ", wereLate), func(t *testing.T, w *world) {
-			if wereLate {
-				w.lateUntil = time.Now()
-			}
+	for _, hasWrites := range []bool{false, true} {
+		simulate(t, fmt.Sprint("beside writes: ", hasWrites), func(t *testing.T, w *world) {
+			w.hasWrites = hasWrites
 			hosts, limiter := newHosts(101, gigabit, 2*ms), NewLimiter()
 			for _, h := range hosts[1:] {
 				h.jitter = 30 * ms

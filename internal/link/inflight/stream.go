@@ -18,8 +18,7 @@ type Stream struct {
 	held          flow.Grant
 	flying        int
 	leasedUntil   time.Time
-	neededAt      time.Time // zero unless a merge waits for it
-	heldUp        time.Duration
+	needed        bool // a merge waits for it
 	begun, closed bool
 }
 
@@ -53,17 +52,15 @@ func (s *Stream) Grant(g flow.Grant) {
 }
 
 // Need says that a merge waits for the stream's next frame. Unless that is on its way, the stream goes first, and
-// passes the bound: the grants in flight may all be with senders that wait for this merge. It keeps to the pace.
+// passes the bound: the grants in flight may all be with senders that wait for this merge.
 func (s *Stream) Need() {
-	s.limiter.update(func(now time.Time) {
-		if s.neededAt.IsZero() {
-			s.neededAt = now
-		}
+	s.limiter.update(func(time.Time) {
+		s.needed = true
 		s.advance()
 	})
 }
 
-func (s *Stream) isStarved() bool { return !s.neededAt.IsZero() && s.flying == 0 && s.held.Bytes > 0 }
+func (s *Stream) isStarved() bool { return s.needed && s.flying == 0 && s.held.Bytes > 0 }
 
 // advance moves a starved stream ahead of all that are not.
 func (s *Stream) advance() {
@@ -85,21 +82,6 @@ func (s *Stream) Holds() bool {
 	return s.held.Bytes > 0
 }
 
-// IsHeld reports whether a merge waits for the stream, and the stream for the limiter.
-func (s *Stream) IsHeld() bool {
-	s.limiter.mu.Lock()
-	defer s.limiter.mu.Unlock()
-	return s.isStarved()
-}
-
-// HeldUp returns how long a merge has waited for the grants that have left since the last call.
-func (s *Stream) HeldUp() (total time.Duration) {
-	s.limiter.mu.Lock()
-	defer s.limiter.mu.Unlock()
-	total, s.heldUp = s.heldUp, 0
-	return total
-}
-
 // Arrived counts a frame of the given buffer size.
 func (s *Stream) Arrived(bytes int) {
 	s.limiter.update(func(time.Time) {
@@ -107,7 +89,7 @@ func (s *Stream) Arrived(bytes int) {
 			bytes = s.flying
 		}
 		s.count(-bytes)
-		s.neededAt = time.Time{}
+		s.needed = false
 	})
 }
 

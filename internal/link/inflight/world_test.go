@@ -19,8 +19,8 @@ const window = 4 * frame
 // A world runs real limiters in virtual time. Its events run one at a time, in order.
 type world struct {
 	random *rand.Rand
-	// lateUntil is what every answer to a probe says of the writes.
-	lateUntil time.Time
+	// hasWrites is what every answer to a probe says of the foreground.
+	hasWrites bool
 	merges    []*merge
 
 	mu     sync.Mutex // a limiter's timer adds events too
@@ -236,7 +236,7 @@ func (in *input) grant(g flow.Grant, probe bool) {
 }
 
 func (in *input) answered(sent time.Time) {
-	s := Sample{RoundTrip: time.Since(sent), Shortest: min(in.shortest, time.Since(sent)), LateUntil: in.merge.lateUntil}
+	s := Sample{RoundTrip: time.Since(sent), Shortest: min(in.shortest, time.Since(sent)), BesideForeground: in.merge.hasWrites}
 	in.probed, in.shortest = false, s.Shortest
 	in.merge.limiter.Observe(s)
 }

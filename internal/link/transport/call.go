@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"errors"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -35,17 +34,16 @@ func (n *Network) Call(ctx context.Context, to *topology.Node, method string, re
 	period, isWrite := WriteOf(ctx)
 	l := n.linkFor(to, route{to.Name, true}, isWrite)
 	defer n.releaseAfter(2*period, l)
-	id, c, began := l.newID(), make(pendingCall, 1), time.Now()
+	id, c := l.newID(), make(pendingCall, 1)
 	l.add(id, c)
 	defer l.remove(id)
-	h := header{kind: kindCall, id: id, a: uint32(len(method)), b: argumentOf(n.priority.followsLate(ctx))}
+	h := header{kind: kindCall, id: id, a: uint32(len(method))}
 	l.outbox.put(message{header: h, prefix: method, payload: request})
 	select {
 	case r := <-c:
 		if r.err != nil && l.isUnsent(id) {
 			return nil, Unsent(r.err)
 		}
-		n.priority.observe(ctx, time.Since(began), r)
 		return r.payload, r.err
 	case <-ctx.Done():
 		if !l.withdraw(id) {
@@ -76,8 +74,6 @@ func tooLarge(what string, payload []byte) error {
 type reply struct {
 	payload []byte
 	err     error
-	// metResult says that the callee was sending a large result.
-	metResult bool
 }
 
 // A pendingCall is the caller's end. It keeps the first outcome.
@@ -94,7 +90,7 @@ func (c pendingCall) receive(h header, r *reader) error {
 	case h.a != 0:
 		c.broken(decodeError(payload))
 	default:
-		c.answer(reply{payload: payload, metResult: h.b != 0})
+		c.answer(reply{payload: payload})
 	}
 	return nil
 }
@@ -125,9 +121,6 @@ func (l *link) acceptCall(h header, r *reader) error {
 	n := l.network
 	if int(h.a) > h.length {
 		return unexpected(h)
-	}
-	if h.b != 0 {
-		n.HearLate(time.Now().Add(lateTime))
 	}
 	if !l.beginCall(h.id) {
 		return r.skip(h)
@@ -174,7 +167,7 @@ func (l *link) reply(id uint64, answer []byte, err error, memory *flow.Reservati
 		memory.Release()
 		memory = l.network.cfg.Ledger.Charge(flow.Background, size)
 	}
-	h := header{kind: kindReply, id: id, b: argumentOf(l.network.priority.sendsResult())}
+	h := header{kind: kindReply, id: id}
 	m := message{header: h, payload: answer, memory: memory}
 	if err != nil {
 		m.a, m.payload = 1, encodeError(err, l.network.cfg.Self.Name)

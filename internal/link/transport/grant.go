@@ -71,20 +71,6 @@ func (in *Inbound) Await() {
 	}
 }
 
-// IsHeld reports whether the frame that is awaited has not been asked for yet.
-func (in *Inbound) IsHeld() bool {
-	limited := in.limited.Load()
-	return limited != nil && limited.IsHeld()
-}
-
-// HeldUp returns how long this server's own limit has made a merge wait for the stream, since the last call.
-func (in *Inbound) HeldUp() time.Duration {
-	if limited := in.limited.Load(); limited != nil {
-		return limited.HeldUp()
-	}
-	return 0
-}
-
 func (in *Inbound) leaveLimiter() {
 	if limited := in.limited.Load(); limited != nil {
 		limited.Close()

@@ -4,15 +4,14 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 )
 
-func TestASmallGrantBringsNewsOfLateWrites(t *testing.T) {
+func TestASmallGrantBringsNewsOfWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		parent, child, _, _ := valvedPair(t, false)
-		child.HearLate(time.Now().Add(time.Second))
+		child.Foreground().Note()
 		child.HandleStreams(func(ctx context.Context, out *Outbound, _ []byte) error {
 			frame := flow.NewBuffer(1)
 			frame.Bytes = append(frame.Bytes, 0)
@@ -31,7 +30,7 @@ func TestASmallGrantBringsNewsOfLateWrites(t *testing.T) {
 		}
 		frame.Release()
 		in.Grant(grant)
-		if synctest.Wait(); !parent.InFlight().LateUntil.After(time.Now()) {
+		if synctest.Wait(); parent.Foreground().Left() == 0 {
 			t.Error("the parent never heard of the writes")
 		}
 	})

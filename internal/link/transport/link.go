@@ -15,6 +15,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/priority"
 	"kestrelgrid.example/sluice/internal/base/quiet"
 	"kestrelgrid.example/sluice/internal/base/socket"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -141,6 +142,9 @@ func (l *link) serve(plain net.Conn, first bool) {
 		}
 		if h.kind != kindReceipt {
 			l.heard.Add(1)
+		}
+		if !first {
+			priority.Yield()
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/operator"
+	"kestrelgrid.example/sluice/internal/base/priority"
 	"kestrelgrid.example/sluice/internal/link/inflight"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -42,9 +43,9 @@ type Config struct {
 
 // A Network is one node's links to all others, which it dials when first needed.
 type Network struct {
-	cfg      Config
-	limiter  *inflight.Limiter
-	priority priority
+	cfg        Config
+	limiter    *inflight.Limiter
+	foreground priority.Foreground
 
 	mu       sync.Mutex
 	closed   bool

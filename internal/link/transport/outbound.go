@@ -9,7 +9,6 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/stack"
-	"kestrelgrid.example/sluice/internal/link/inflight"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -49,9 +48,6 @@ func (out *Outbound) Credit() *flow.Credit { return out.credit }
 
 // Send queues a frame on which credit has been spent, and releases it once it is written.
 func (out *Outbound) Send(frame *flow.Buffer, starved time.Duration) {
-	if cap(frame.Bytes) >= inflight.LargeFrame || out.frames >= resultFrames {
-		out.link.network.priority.noteResult()
-	}
 	out.sendNotes()
 	h := header{kind: kindData, id: out.id, a: out.frames, b: uint32(min(starved.Microseconds(), math.MaxUint32))}
 	if size := len(frame.Bytes); out.packs && starved == 0 { // a packed frame has its size in the place of that

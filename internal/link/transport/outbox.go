@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/priority"
 	"kestrelgrid.example/sluice/internal/base/quiet"
 )
 
@@ -21,15 +22,16 @@ const (
 // An outbox queues a link's messages. Its size needs no limit of its own: each
 // payload is paid for by its sender's reservation until it is finished or withdrawn.
 type outbox struct {
-	ledger             *flow.Ledger
-	wakeFirst, wakeAny chan struct{}
+	ledger                         *flow.Ledger
+	wakeFirst, wakeStripe, wakeAny chan struct{}
 
 	mu     sync.Mutex
 	closed bool
 	// urgent keeps its order, and travels on the link's first connection.
 	urgent []message
-	// bulk travels on whichever connection is free.
-	bulk []message
+	// bulk travels on whichever connection is free. While bulk work yields, that is a stripe if there is one.
+	bulk      []message
+	hasStripe bool
 	// writing has the payloads that a connection has taken, and not yet written.
 	writing []writing
 	// due is when the held messages among urgent must leave. It is zero if there are none.
@@ -47,7 +49,7 @@ type writing struct {
 }
 
 func newOutbox(ledger *flow.Ledger) *outbox {
-	o := &outbox{ledger: ledger, wakeFirst: make(chan struct{}, 1), wakeAny: make(chan struct{}, 1)}
+	o := &outbox{ledger: ledger, wakeFirst: make(chan struct{}, 1), wakeStripe: make(chan struct{}, 1), wakeAny: make(chan struct{}, 1)}
 	o.timer = time.AfterFunc(time.Hour, func() { flow.Signal(o.wakeFirst) })
 	o.timer.Stop()
 	return o
@@ -149,7 +151,9 @@ func (o *outbox) take(dst []message, w *writer, first bool) []message {
 			o.timer.Stop()
 		}
 	}
-	if len(o.bulk) > 0 {
+	if len(o.bulk) > 0 && first && o.hasStripe && priority.IsYielding() {
+		flow.Signal(o.wakeStripe) // the signal on wakeAny may have gone to this connection
+	} else if len(o.bulk) > 0 {
 		dst = append(dst, o.bulk[0])
 		o.bulk = slices.Delete(o.bulk, 0, 1)
 		if len(o.bulk) > 0 {
@@ -189,9 +193,14 @@ func (o *outbox) finish(batch []message, w *writer) {
 
 // drain writes messages to conn until that fails or ctx ends.
 func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first, isSecure bool) error {
-	var wakeFirst <-chan struct{}
+	var wakeFirst, wakeStripe <-chan struct{}
 	if first {
 		wakeFirst = o.wakeFirst
+	} else {
+		wakeStripe = o.wakeStripe
+		o.mu.Lock()
+		o.hasStripe = true
+		o.mu.Unlock()
 	}
 	var batch []message
 	w := &writer{conn: conn, isSecure: isSecure}
@@ -203,6 +212,7 @@ func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first, isSecure boo
 				if !o.beginsWithCall() {
 					runtime.Gosched() // so that other streams can add their small messages to the batch
 				}
+			case <-wakeStripe:
 			case <-o.wakeAny:
 			case <-ctx.Done():
 				return context.Cause(ctx)
@@ -213,6 +223,9 @@ func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first, isSecure boo
 		o.finish(batch, w)
 		if err != nil {
 			return err
+		}
+		if !first {
+			priority.Yield()
 		}
 	}
 }

@@ -30,10 +30,10 @@ func (in *Inbound) probe() bool {
 	return true
 }
 
-// answerProbe tells the receiver what the stream waits for, and for how long writes count as late.
+// answerProbe tells the receiver what the stream waits for, and for how long bulk work should yield.
 func (out *Outbound) answerProbe() {
 	node, _ := out.waitsFor.Load().(string)
-	h := header{kind: kindStatus, id: out.id, a: out.work.Load(), b: uint32(out.link.network.lateFor().Milliseconds())}
+	h := header{kind: kindStatus, id: out.id, a: out.work.Load(), b: out.link.foregroundMillis()}
 	out.link.outbox.put(message{header: h, prefix: node})
 }
 
@@ -47,13 +47,13 @@ func (in *Inbound) receiveStatus(h header, waitsFor []byte) {
 	}
 	roundTrip := time.Since(probedAt)
 	in.link.observeRoundTrip(roundTrip)
-	// Counted from the probe, the time cannot grow as servers pass it round.
-	limiter, lateUntil := in.link.network.limiter, probedAt.Add(time.Duration(h.b)*time.Millisecond)
+	n := in.link.network
+	if h.b > 0 { // counted from the probe, the time cannot grow as servers pass it round
+		n.foreground.Extend(probedAt.Add(time.Duration(h.b) * time.Millisecond))
+	}
 	if sampling && in.limited.Load() != nil {
 		shortest := time.Duration(in.link.roundTrip.Load())
-		limiter.Observe(inflight.Sample{RoundTrip: roundTrip, Shortest: shortest, LateUntil: lateUntil})
-	} else if h.b > 0 {
-		limiter.Hear(lateUntil)
+		n.limiter.Observe(inflight.Sample{RoundTrip: roundTrip, Shortest: shortest, BesideForeground: n.foreground.Left() > 0})
 	}
 }
 

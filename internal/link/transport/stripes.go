@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/priority"
 )
 
 // One TCP connection does not fill a fast network, so a link that carries more
@@ -17,6 +18,10 @@ const (
 	nearStripes = 1
 )
 
+// While bulk work yields, a link gets its first stripe at a far lower rate. Large frames then travel only on stripes, whose
+// goroutines yield too. On the first connection they could not: the messages of small queries would wait behind them.
+const yieldingRate, yieldingSample = 8 << 20, 1 << 20
+
 type stripes struct {
 	count int // connections beyond the first
 	meter flow.Meter
@@ -28,8 +33,12 @@ func (l *link) widen(bytes int) {
 	if s.count == maxStripes || s.count >= nearStripes && l.near.Load() {
 		return
 	}
-	took, complete := s.meter.Add(time.Now(), bytes, stripeSample)
-	if !complete || stripeSample/took.Seconds() < float64((s.count+1)*stripeRate) {
+	rate, sample := (s.count+1)*stripeRate, stripeSample
+	if s.count == 0 && priority.IsYielding() {
+		rate, sample = yieldingRate, yieldingSample
+	}
+	took, complete := s.meter.Add(time.Now(), bytes, sample)
+	if !complete || float64(sample)/took.Seconds() < float64(rate) {
 		return
 	}
 	s.count++

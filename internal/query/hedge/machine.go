@@ -189,15 +189,6 @@ func (m *Machine) Delivered(now time.Time, node *topology.Node, blocked time.Dur
 	m.pace.overdue = measure{}
 }
 
-// Excuse reports that for some of this wait, the primary had not been asked yet.
-func (m *Machine) Excuse(now time.Time, held time.Duration) {
-	if m.state != Flowing {
-		m.countWaiting(now)
-		held = min(held, m.pace.waited)
-		m.pace.waited, m.pace.own = m.pace.waited-held, m.pace.own-held
-	}
-}
-
 // Failed reports that node ended its stream with err. A node that lacks memory is not blamed. A running
 // query then waits for one that has some, while a new one only asks each sound node once.
 func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, running bool) error {

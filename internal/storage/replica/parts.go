@@ -60,7 +60,7 @@ func newParts(s *session) (p parts) {
 			s.Notify()
 			s.Wake()
 		},
-		HasMissedLoss: s.hasMissedLoss,
+		HasMissedLoss: s.hasMissedLoss, OnApplied: s.cfg.OnWrite,
 	})
 	return p
 }

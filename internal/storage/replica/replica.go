@@ -66,6 +66,8 @@ type Config struct {
 	// OnUpgrade, if set, is called when the replica opens a log from before version 4.
 	// That log may be an old copy, and no leap of the term would show it, since those releases make none.
 	OnUpgrade func() error
+	// OnWrite, if set, is called after each entry of the log that the replica has applied. It must not block.
+	OnWrite func()
 	// Locate, if set, is called when a new process of a peer cannot be called back. It may find that the peer
 	// has moved, and tell the Network. It returns the address at which the peer is called from then on.
 	Locate func(peer *topology.Node) (address string)

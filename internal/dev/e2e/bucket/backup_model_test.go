@@ -165,7 +165,7 @@ func (h *history) growDuringABackup() {
 	h.duringABackup(func() { h.run("grow", "--shards", fmt.Sprint(h.shards)).Succeeded() })
 }
 
-func (h *history) loseAWorker() { h.duringABackup(func() { h.Restart("leaf-0") }) }
+func (h *history) loseAWorker() { h.duringABackup(func() { h.Restart("worker-0") }) }
 
 // heal goes on working while a spare takes a replica's place.
 func (h *history) heal() {

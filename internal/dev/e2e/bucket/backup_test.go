@@ -264,14 +264,14 @@ func TestARestoreOutlastsAFrozenWorker(t *testing.T) {
 	if !trap.catches(restoring) {
 		t.Fatal(restoring.finish())
 	}
-	r.Pause("leaf-0")
+	r.Pause("worker-0")
 	trap.release()
 	if status, said := restoring.finish(); status != 0 {
 		t.Fatal(said)
 	}
 	r.RequireHolds(0, saved)
 	r.run("delete", "--match", "*", "--all-time", "--yes").Succeeded()
-	r.Resume("leaf-0")
+	r.Resume("worker-0")
 	r.AwaitIdle()
 	r.RequireHolds(0, e2e.Samples{})
 }

@@ -85,7 +85,7 @@ func TestDuckDBReadsWhatTheClusterWrote(t *testing.T) {
 func TestPromQLInTheClusterEqualsTheReference(t *testing.T) {
 	r := newRig(t, "--synthetic-series", "2000")
 	tasks := func() (n float64) {
-		for _, name := range []string{"root-0", "leaf-0", "leaf-1"} {
+		for _, name := range []string{"root-0", "worker-0", "worker-1"} {
 			n += r.Metric(name, "sluice_export_tasks_total")
 		}
 		return n
@@ -141,7 +141,7 @@ func TestServersWriteOnlyBelowTheirAddresses(t *testing.T) {
 		}
 	})
 	said := r.run(append(flags, r.url("night"))...).Exited(1, "redirects are not followed").Stderr
-	for _, name := range []string{"root-0", "leaf-0", "leaf-1"} {
+	for _, name := range []string{"root-0", "worker-0", "worker-1"} {
 		said += r.Log(name)
 	}
 	if reached.Load() != 0 || strings.Contains(said, "X-Amz") || !strings.Contains(said, "export task") {

@@ -14,10 +14,10 @@ import (
 
 const zone = "Africa/Casablanca"
 
-// rigOfManyCalendars gives each query server other rules for the zone. Only those of leaf-1 ever change the clocks.
+// rigOfManyCalendars gives each query server other rules for the zone. Only those of leaf-1 and worker-1 ever change the clocks.
 func rigOfManyCalendars(t *testing.T) (r *rig, roots []string) {
 	r = newRig(t, "--roots", "2", "--mids", "1", "--synthetic-series", "40")
-	for i, name := range []string{"root-0", "root-1", "mid-0", "leaf-0"} {
+	for i, name := range []string{"root-0", "root-1", "mid-0", "leaf-0", "worker-0"} {
 		r.RestartWith(name, e2e.Program(t), e2e.Tzdata(t, zone, uint32(2+i)))
 	}
 	r.AwaitReady()

@@ -12,10 +12,10 @@ func TestACancelledJobFreesTheScansOfAFrozenWorker(t *testing.T) {
 		if !trap.catches(driver) {
 			t.Fatal(driver.finish())
 		}
-		r.Pause("leaf-0") // one task at a time, so it has this one
+		r.Pause("worker-0") // one task at a time, so it has this one
 		must(t, driver.Process.Kill())
 		r.requireFreeWithin(time.Second, "storage-0-a", "storage-0-b", "storage-0-c")
-		r.Resume("leaf-0")
+		r.Resume("worker-0")
 		if trap.release(); t.Failed() {
 			return
 		}
@@ -35,7 +35,7 @@ func TestAKilledExportIsFreedBehindAnyRoot(t *testing.T) {
 					if !trap.catches(client) {
 						t.Fatal(client.finish())
 					}
-					limit, nodes := time.Second, []string{"leaf-0", "leaf-1", "storage-0-a", "storage-0-b", "storage-0-c"}
+					limit, nodes := time.Second, []string{"worker-0", "worker-1", "leaf-0", "leaf-1", "storage-0-a", "storage-0-b", "storage-0-c"}
 					if isFrozen {
 						limit = 4 * time.Second // half of the links' timeout; the simulation, whose timers no load delays, requires the second
 						r.Pause("root-0")

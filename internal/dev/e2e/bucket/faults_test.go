@@ -66,22 +66,22 @@ func TestAClientOfOneFileIsFrozenAtEveryStep(t *testing.T) {
 func TestAWorkerIsKilledOrFrozenAtEveryPart(t *testing.T) {
 	r := newRig(t, "--synthetic-series", "200")
 	want := r.reference("200")
-	for part := range 4 { // one task at a time, so leaf-0 has them all
+	for part := range 4 { // one task at a time, so worker-0 has them all
 		for _, fault := range []struct{ strike, undo func(string) }{{r.Kill, r.Start}, {r.Pause, r.Resume}} {
 			trap := r.trap(part, isPart)
 			driver := r.start(r.night("2027-01-03", "night", "--in-cluster", "--parallel", "1")...)
-			if !trap.catches(driver) || r.Metric("leaf-0", "sluice_memory_reserved_bytes") == 0 {
-				t.Fatalf("leaf-0 does not have the task of part %d", part)
+			if !trap.catches(driver) || r.Metric("worker-0", "sluice_memory_reserved_bytes") == 0 {
+				t.Fatalf("worker-0 does not have the task of part %d", part)
 			}
-			fault.strike("leaf-0")
+			fault.strike("worker-0")
 			if status, said := driver.finish(); status != 0 {
 				t.Fatalf("part %d: the driver exits with %d:\n%s", part, status, said)
 			}
-			fault.undo("leaf-0")
+			fault.undo("worker-0")
 			trap.release()
 			<-trap.released
 			r.requireHolds("night", want)
-			r.AwaitReady("leaf-0")
+			r.AwaitReady("worker-0")
 		}
 	}
 	r.AwaitIdle()
@@ -97,13 +97,13 @@ func TestARootIsKilledWhileAWorkerCrawls(t *testing.T) {
 	r.Kill("root-0")
 	trap.release()
 	for ended := false; !ended; {
-		r.Pause("leaf-0")
+		r.Pause("worker-0")
 		select {
 		case <-driver.ended:
 			ended = true
 		case <-time.After(400 * time.Millisecond):
 		}
-		r.Resume("leaf-0")
+		r.Resume("worker-0")
 		time.Sleep(5 * time.Millisecond)
 	}
 	if status, said := driver.finish(); status != 0 || !strings.Contains(said, "trying again") {

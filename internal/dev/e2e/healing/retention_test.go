@@ -16,7 +16,7 @@ import (
 func TestTheStatusAndAMetricNameAReplicaThatKeepsALongerRetention(t *testing.T) {
 	t.Parallel()
 	const day, metric, differ = 24 * time.Hour, "sluice_retention_seconds", `"retention" is 30d on 3 nodes, such as root-0, and 90d on 1 node, such as `
-	c := e2e.Up(t, oneShard("--spares", "0", "--retention", "90d")...)
+	c := e2e.Up(t, oneShard("--spares", "0", "--workers", "0", "--retention", "90d")...)
 	file, err := topology.Load(c.TopologyFile())
 	if err != nil {
 		t.Fatal(err)

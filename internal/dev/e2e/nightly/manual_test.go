@@ -50,7 +50,7 @@ func runNights(t *testing.T, command func(settings string) string) (said string)
 			}
 		}
 	}
-	if tasks := c.Metric("leaf-0", "sluice_export_tasks_total"); nights < 2 || tasks == 0 {
+	if tasks := c.Metric("worker-0", "sluice_export_tasks_total") + c.Metric("worker-1", "sluice_export_tasks_total"); nights < 2 || tasks == 0 {
 		t.Errorf("the job has left %d nights, in %v tasks", nights, tasks)
 	}
 	return said

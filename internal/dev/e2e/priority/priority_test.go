@@ -1,29 +1,24 @@
 // Package priority_test checks when real exports yield, and that they still end with the right answer.
-// How fast they go is for package inflight's simulation and the benchmark.
+// How fast they go is for the benchmark.
 package priority_test
 
 import (
 	"bufio"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
-	"sync"
-	"syscall"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/httpapi/status"
-	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 func TestMain(m *testing.M) { e2e.Main(m) }
 
 const (
-	series = "4000000"
-	rate   = "sluice_large_result_rate_bytes"
+	series   = "4000000"
+	yielding = "sluice_yielding"
 	// exporter takes no writes, and no other query.
 	exporter = "root-1"
 )
@@ -47,76 +42,32 @@ func startEndlessExport(t *testing.T, c *e2e.Cluster) {
 	go func() { _, _ = bufio.NewReader(out).WriteTo(io.Discard) }()
 }
 
-func isHeld(t *testing.T, c *e2e.Cluster) bool {
-	var state status.Cluster
-	if err := json.Unmarshal([]byte(c.Sluice("status", "--json").Succeeded().Stdout), &state); err != nil {
-		t.Fatal(err)
-	}
-	for _, q := range state.Queries {
-		if q.Server == exporter && q.WaitsFor == "priority" {
-			return true
-		}
-	}
-	return false
-}
-
-// saveLate makes a write that the storage nodes hold up for a time.
-func saveLate(t *testing.T, c *e2e.Cluster, delay time.Duration) {
-	var resuming sync.WaitGroup
-	defer resuming.Wait()
-	for _, node := range c.State().Nodes {
-		if node.Role == topology.Storage {
-			c.Pause(node.Name)
-			resuming.Go(func() {
-				time.Sleep(delay)
-				if err := c.TrySignal(node.Name, syscall.SIGCONT); err != nil {
-					t.Error(err)
-				}
-			})
-		}
-	}
-	c.Save(e2e.Samples{{Name: "up", Time: delay.Milliseconds()}: 1})
-}
-
-func TestAnExportYieldsWhileTheWritesOfAnotherServerAreLate(t *testing.T) {
+func TestAnExportYieldsWhileAnotherServerHasWritesOrSmallQueries(t *testing.T) {
 	t.Parallel()
 	c := up(t)
-	for at := range int64(20) {
-		c.Save(e2e.Samples{{Name: "up", Time: at}: 1})
-	}
 	startEndlessExport(t, c)
-	awaitFullSpeed := func() {
-		e2e.Eventually(t, func() error {
-			if limit := c.Metric(exporter, rate); limit != 0 || isHeld(t, c) {
-				return fmt.Errorf("alone, the export is held to %v bytes a second", limit)
-			}
-			return nil
-		})
+	for _, foreground := range []func(){
+		func() { c.Save(e2e.Samples{{Name: "up", Time: time.Now().UnixMilli()}: 1}) },
+		func() {
+			c.Sluice("export", "--match", "up", "--day", "2026-01-05", "--format", "none", "--parallel", "1")
+		},
+	} {
+		awaitYielding(t, c, 0, func() {})
+		awaitYielding(t, c, 1, foreground)
 	}
-	awaitFullSpeed()
-	var delay time.Duration
+	awaitYielding(t, c, 0, func() {})
+}
+
+// awaitYielding repeats an action until the exporter, and the leaf below it, have the wanted gauge.
+func awaitYielding(t *testing.T, c *e2e.Cluster, want float64, action func()) {
+	t.Helper()
 	e2e.Eventually(t, func() error {
-		delay += 30 * time.Millisecond
-		if saveLate(t, c, delay); c.Metric(exporter, rate) == 0 || !isHeld(t, c) {
-			return errors.New("the export does not yield")
+		action()
+		if root, leaf := c.Metric(exporter, yielding), c.Metric("leaf-0", yielding); root != want || leaf != want {
+			return fmt.Errorf("%s is %v on the root and %v on the leaf, want %v", yielding, root, leaf, want)
 		}
 		return nil
 	})
-	awaitFullSpeed()
-}
-
-func TestElectionsAreNoReasonToYield(t *testing.T) {
-	t.Parallel()
-	c := up(t)
-	startEndlessExport(t, c)
-	for _, name := range []string{"storage-0-a", "storage-0-b", "storage-0-c"} { // one of them leads
-		c.Stop(name)
-		c.Start(name)
-		c.AwaitReady(name)
-		if limit := c.Metric(exporter, rate); limit != 0 {
-			t.Fatalf("after the restart of %s, the export is held to %v bytes a second", name, limit)
-		}
-	}
 }
 
 func TestAnExportEndsBesideWritesAndAFrozenReplica(t *testing.T) {

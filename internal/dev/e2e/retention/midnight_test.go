@@ -95,7 +95,7 @@ func TestReadersFromTheBeginningHaveOneCutoffOrFail(t *testing.T) {
 
 // Its range has not ended, so the series that it has are not compared with the cluster.
 func TestAnExportOfTheLastReleaseResumesWithOneCutoff(t *testing.T) {
-	c, old := up(t, "--retention", "5d"), e2e.Release(t, "3d8839f")
+	c, old := up(t, "--retention", "5d", "--workers", "0"), e2e.Release(t, "3d8839f")
 	awaitCutoff(t, c, daysAgo(5))
 	saveMeters(t, c, 30_000, 5)
 	job := []string{"--query", "sum_over_time(m[30d])", "--step", "1d", "--start", date(daysAgo(1)), "--end", date(daysAgo(-2))}

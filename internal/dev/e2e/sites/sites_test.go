@@ -27,7 +27,7 @@ func TestSitesFailInTurnAndALostOneIsRebuilt(t *testing.T) {
 	f.start(f.nodesIn("b"))
 	sender.awaitSaves()
 	f.awaitMap(nine, "a b")
-	f.awaitStatus("c 0/6 0/3 3 0 unreachable", "Site c needs 3 more spares")
+	f.awaitStatus("c 0/12 0/3 3 0 unreachable", "Site c needs 3 more spares")
 	e2e.Eventually(t, func() error {
 		var needed float64
 		for _, n := range f.nodesIn("a") { // the first placer is among them
@@ -48,7 +48,7 @@ func TestSitesFailInTurnAndALostOneIsRebuilt(t *testing.T) {
 	for _, machine := range []int{2, 5, 8} {
 		e2e.Run(t, "machine", "remove", loopback(machine), "--server", f.first.URL).Succeeded()
 	}
-	f.awaitStatus("c 4/6 3/3 3 0 degraded")
+	f.awaitStatus("c 10/12 3/3 3 0 degraded")
 	saved := sender.stop()
 
 	f.kill(f.nodesIn("a"))

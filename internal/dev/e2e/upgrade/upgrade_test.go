@@ -23,7 +23,7 @@ func TestMain(m *testing.M) { e2e.Main(m) }
 // oldCluster returns a stopped cluster with the disks of an archive.
 func oldCluster(t *testing.T, archive string) *e2e.Cluster {
 	t.Parallel()
-	c := blankCluster(t)
+	c := blankCluster(t, "--workers", "0") // as the old release had none
 	unpack(t, c, archive, replicas...)
 	return c
 }

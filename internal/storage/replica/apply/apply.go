@@ -34,6 +34,8 @@ type Config struct {
 
 	// IsReady reports whether the replica has no use for a partial copy.
 	IsReady func() bool
+	// OnApplied, if set, is called after each entry that the store has applied.
+	OnApplied func()
 	// OnChange is called when a task has ended, or an entry has failed.
 	OnChange func()
 
@@ -159,6 +161,9 @@ func (a *Applier) apply(ctx context.Context, e raft.Entry) (_ store.Result, ok b
 		result, err := target.Apply(ctx, e.Index, e.Command())
 		if err == nil {
 			a.failure.Store(nil)
+			if a.cfg.OnApplied != nil {
+				a.cfg.OnApplied()
+			}
 			retention.MarksOf(target).LogChange(a.cfg.Log, before)
 			return result, true
 		}

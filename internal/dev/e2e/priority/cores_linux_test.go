@@ -1,0 +1,240 @@
+package priority_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/sink"
+	"kestrelgrid.example/sluice/internal/launch/cluster"
+)
+
+// These tests hold the promise that writes and small queries come before exports on full cores. A whole cluster shares
+// one core, which its clients keep full. They count time on that core's own clock, as the CPU time of all the nodes.
+// So whatever else the machine runs does not count, and whatever an export takes does.
+
+// mostSlowdown is how much longer requests may take beside exports.
+const mostSlowdown = 1.75
+
+// A oneCore is a cluster on one core, with a store for in-cluster exports.
+type oneCore struct {
+	*e2e.Cluster
+	t     *testing.T
+	core  int
+	store string
+}
+
+func upOnOneCore(t *testing.T, flags ...string) *oneCore {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("TMPDIR", "/dev/shm") // while writes waited for a disk, an export could rightly have the core
+	store := httptest.NewServer(sink.New())
+	t.Cleanup(store.Close)
+	c := &oneCore{Cluster: e2e.New(t), t: t, core: -1, store: store.URL}
+	for c.core < 0 || !allowed.IsSet(c.core) {
+		c.core = rand.N(1024)
+	}
+	up := c.pinned(e2e.Program(t), "up", "--dir", c.Dir, "--shards", "1", "--leaves", "1", "--mids", "0",
+		"--synthetic-series", "100000", "--export-to", store.URL+"/"+sink.Bucket+"/")
+	up.Args = append(up.Args, flags...)
+	e2e.Finish(t, up).Succeeded()
+	c.URL, c.HTTP = c.State().URL, &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}
+	return c
+}
+
+// pinned returns a command for the cluster's core. It has a session of its own, or its weight would depend on other tests.
+func (c *oneCore) pinned(args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(c.t.Context(), e2e.Tool(c.t, "taskset"), append([]string{"-c", strconv.Itoa(c.core)}, args...)...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	return cmd
+}
+
+func (c *oneCore) start(cmd *exec.Cmd) {
+	if err := cmd.Start(); err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { _ = cmd.Wait() }) // the test's context has killed it
+}
+
+func (c *oneCore) export(args ...string) *exec.Cmd {
+	cmd := e2e.Command(c.t, append([]string{"export", "--server", c.URL}, args...)...)
+	cmd.Env = append(cmd.Environ(), "AWS_ENDPOINT_URL="+c.store, "AWS_ENDPOINT_URL_S3="+c.store,
+		"AWS_ACCESS_KEY_ID=made", "AWS_SECRET_ACCESS_KEY=up", "AWS_EC2_METADATA_DISABLED=true")
+	return cmd
+}
+
+var inCluster = []string{"--in-cluster", "--out", "s3://" + sink.Bucket + "/night"}
+
+// endlessExports would each take hours.
+func endlessExports() map[string][]string {
+	year := func(args ...string) []string { return append(args, "--start", "2026-01-01", "--end", "2026-12-31") }
+	return map[string][]string{
+		"in the cluster":   year(append([]string{"--match", `{source="synthetic"}`}, inCluster...)...),
+		"through the root": year("--match", `{source="synthetic"}`, "--format", "none", "--parallel", "4"),
+		"an aggregate":     year("--query", `count({source="synthetic"} > 0)`, "--step", "1h", "--format", "none"),
+	}
+}
+
+// cpuSeconds is the core's own clock.
+func (c *oneCore) cpuSeconds() (total float64) {
+	for _, n := range c.State().Nodes {
+		proc, err := procfs.NewProc(n.PID)
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		stat, _ := proc.Stat() // it has just been found
+		total += stat.CPUTime()
+	}
+	return total
+}
+
+// keepBusy has many clients repeat a request. It returns a function that measures what the next requests take.
+func (c *oneCore) keepBusy(request func(number int64) *http.Request) (measure func() float64) {
+	const clients, measuredSeconds = 96, 2
+	var (
+		sent, answered atomic.Int64
+		running        sync.WaitGroup
+	)
+	ctx := c.t.Context()
+	c.t.Cleanup(running.Wait)
+	for range clients {
+		running.Go(func() {
+			for ctx.Err() == nil {
+				if response, err := c.HTTP.Do(request(sent.Add(1)).WithContext(ctx)); err == nil {
+					_, err = io.Copy(io.Discard, response.Body)
+					if response.Body.Close(); err == nil && response.StatusCode < http.StatusMultipleChoices {
+						answered.Add(1)
+					}
+				}
+			}
+		})
+	}
+	return func() float64 {
+		began, before := c.cpuSeconds(), answered.Load()
+		patient, cancel := context.WithTimeout(ctx, e2e.Patience)
+		defer cancel()
+		for c.cpuSeconds() < began+measuredSeconds && patient.Err() == nil {
+			time.Sleep(50 * time.Millisecond)
+		}
+		if answered.Load() == before {
+			c.t.Fatal("no request was answered")
+		}
+		return (c.cpuSeconds() - began) / float64(answered.Load()-before)
+	}
+}
+
+// requireFirst measures from the moment at which an export begins to read.
+func (c *oneCore) requireFirst(measure func() float64, exports ...[]string) {
+	measure() // the nodes make their links
+	alone := measure()
+	for _, args := range exports {
+		c.start(c.export(args...))
+	}
+	e2e.Eventually(c.t, func() error {
+		if !strings.Contains(c.Sluice("status", "--json").Stdout, `source=\"synthetic\"`) {
+			return errors.New("no export has begun")
+		}
+		return nil
+	})
+	slowdown := measure() / alone
+	if c.t.Logf("requests take %.2f times as long", slowdown); slowdown > mostSlowdown {
+		c.t.Errorf("that is over %v", mostSlowdown)
+	}
+}
+
+func readings(name string, time int64) e2e.Samples {
+	samples := e2e.Samples{}
+	for i := range 2000 {
+		samples[e2e.Point{Name: fmt.Sprint(name, i), Time: time}] = 1
+	}
+	return samples
+}
+
+// write sends the same samples again and again. They are saved once, and compared every time.
+func (c *oneCore) write() func(int64) *http.Request {
+	header, body := readings("volts", time.Now().UnixMilli()).RemoteWrite()
+	return func(int64) *http.Request {
+		r, _ := http.NewRequest(http.MethodPost, c.URL+"/api/v1/write", bytes.NewReader(body)) // the URL is sound
+		r.Header = header.Clone()
+		return r
+	}
+}
+
+func TestWritesComeFirstFromAnExportsStart(t *testing.T) {
+	for name, args := range endlessExports() {
+		t.Run(name, func(t *testing.T) {
+			c := upOnOneCore(t)
+			c.requireFirst(c.keepBusy(c.write()), args)
+		})
+	}
+}
+
+func TestWritesComeFirstBesideManyExportingServers(t *testing.T) {
+	c := upOnOneCore(t, "--workers", "8")
+	c.requireFirst(c.keepBusy(c.write()), append(endlessExports()["in the cluster"], "--parallel", "8"))
+}
+
+func TestSmallQueriesComeBeforeAnExport(t *testing.T) {
+	for name, args := range endlessExports() {
+		t.Run(name, func(t *testing.T) {
+			c := upOnOneCore(t)
+			c.Save(readings("volts", 0))
+			c.requireFirst(c.keepBusy(func(number int64) *http.Request {
+				// No two have the same time, so none is answered from the root's memory.
+				query := fmt.Sprintf(`%s/api/v1/query?query=count({__name__=~"volts1.."})&time=%d.%03d`, c.URL, number/1000, number%1000)
+				r, _ := http.NewRequest(http.MethodGet, query, nil) // the URL is sound
+				return r
+			}), args)
+		})
+	}
+}
+
+// The worker has been started anew from another session, and programs that know nothing of Sluice fill its core.
+func TestAStarvedWorkerGetsOnAndIsCancelledWithinASecond(t *testing.T) {
+	c := upOnOneCore(t, "--workers", "1")
+	c.Kill("worker-0")
+	e2e.Finish(t, c.pinned(e2e.Program(t), "start", "--dir", c.Dir, "worker-0")).Succeeded()
+	c.start(c.pinned("/bin/sh", "-c", "while :; do :; done"))
+
+	job := []string{"--match", `{plan="p07"}`, "--day", "2026-01-05"}
+	want := strings.TrimSpace(e2e.Run(t, append([]string{"reference", "--synthetic-series", "100000"}, job...)...).Succeeded().Stdout)
+	got := e2e.Finish(t, c.export(append(job, inCluster...)...)).Succeeded()
+	if got.LastLine() != want || c.Metric("root-0", "sluice_export_tasks_total")+c.Metric("leaf-0", "sluice_export_tasks_total") > 0 {
+		t.Errorf("the worker should have done all tasks of %s, but the export says:\n%s", want, got.Stderr)
+	}
+
+	export := c.export(append(endlessExports()["in the cluster"], "--overwrite")...)
+	c.start(export)
+	e2e.Eventually(t, func() error {
+		if c.Metric("worker-0", cluster.StreamsMetric) == 0 {
+			return errors.New("the worker has no task")
+		}
+		return nil
+	})
+	time.Sleep(time.Second)
+	if err := export.Process.Kill(); err != nil {
+		t.Fatal(err)
+	}
+	if err := c.IdleWithin(time.Second); err != nil {
+		t.Error(err)
+	}
+}
