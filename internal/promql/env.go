@@ -23,8 +23,6 @@ type Env struct {
 	MaxPasses int
 	// Workers is the number of further goroutines, of WorkerBytes each, that a pool may have.
 	Workers int
-	// ReadsAhead lets a stage that keeps the order of its series have workers, although they hold memory while its reader stalls.
-	ReadsAhead bool
 	// Working is called often while there is nothing to return. Its error ends the stream.
 	Working func() error
 	// Sparse, if set, is told the interval of each series that misses steps for want of look-back.

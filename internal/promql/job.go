@@ -60,28 +60,6 @@ func (k *keptPieces) keep(piece stream.Record) error {
 
 func (k *keptPieces) deliver() error { return recordsIn(k.pieces)(k.send) }
 
-// An inOrderJob turns stored series into the records of a stage that keeps their labels.
-type inOrderJob struct {
-	keptPieces
-	shard *shard // only read
-
-	stage   *stage
-	decoder *chunk.Decoder
-	codec   codec
-}
-
-func (j *inOrderJob) compute(env *Env, raw records) (err error) {
-	if j.stage == nil {
-		if j.stage, err = decodeStage(j.shard.encoded); err != nil {
-			return err
-		}
-		j.stage.Operations[0].Window.resumed = j.shard.Operations[0].Window.resumed
-		j.codec = codec{grid: j.stage.Layout.Grid, span: j.shard.span}
-	}
-	j.pieces = j.pieces[:0]
-	return j.stage.values(env, j.decoder, raw)(func(c column) error { return j.codec.writeColumn(c.key, c.first, c.values, j.keep) })
-}
-
 // A groupJob turns the cells of whole groups into Piece records, on the root.
 type groupJob struct {
 	keptPieces

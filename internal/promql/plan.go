@@ -180,17 +180,6 @@ func CheckAgg(agg string) error {
 // other than by their coming to have the same labels.
 func (p *Plan) CombinesSeries() bool { return p.combines }
 
-// OnlyResamples reports whether the plan only moves each stored series to a short grid of fine steps.
-// Its result is then about as large as what it reads, so nothing is gained by computing it near the data.
-func (p *Plan) OnlyResamples() bool {
-	s := p.result.stage
-	if p.combines || p.allowsPartial || p.rawRange != nil || p.streams > 1 || len(s.Relabels) > 0 || len(s.Operations) > 1 {
-		return false
-	}
-	w := s.Operations[0].Window
-	return w.selectsNewest() && w.Grid.Step <= w.Range && w.Grid.Steps <= blockSteps
-}
-
 // UsesZone reports whether a range or an offset in req's Query would follow a zone's calendar. Its errors are Compile's.
 func UsesZone(req stream.Query) (bool, error) {
 	req.Zone, req.ZoneRules = "Europe/Oslo", "" // any zone but UTC gives the same answer

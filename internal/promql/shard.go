@@ -89,11 +89,6 @@ func (sh *shard) lastUnneeded() int64 {
 func (sh *shard) run(send func(stream.Record) error) error {
 	stack.Grow()
 	switch {
-	case sh.keepsLabels() && sh.env.ReadsAhead && sh.canBatch():
-		newJob := func(b *jobBuffers) batchJob {
-			return &inOrderJob{shard: sh, decoder: &b.decoder, keptPieces: keptPieces{send: send}}
-		}
-		return sh.inOrder((&pool{env: sh.env, steps: sh.Layout.Grid.Steps, newJob: newJob}).process(sh.readFirst))(send)
 	case sh.keepsLabels():
 		return sh.inOrder(sh.readFirst)(send)
 	case !sh.onlyDropsName():

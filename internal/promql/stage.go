@@ -230,13 +230,9 @@ func (s *stage) values(env *Env, decoder *chunk.Decoder, raw records) columns {
 	first := s.Operations[0].Window
 	decoded := func(emit func(series.Key, chunk.Samples) error) error {
 		return raw(func(piece stream.Record) error {
-			// No client sees these samples, so this is the last chance to check them.
-			run, err := piece.Samples(decoder)
+			run, err := first.samplesIn(piece, decoder)
 			if err != nil {
 				return err
-			}
-			if piece.Summary().NaNSum != 0 && !first.selectsNewest() {
-				run = withoutStale(run)
 			}
 			if run.Len() == 0 {
 				return env.Working()

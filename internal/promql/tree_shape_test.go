@@ -67,7 +67,7 @@ func TestWorkersChangeNoResult(t *testing.T) {
 	all[200].Samples = meters(1, 60_000, random)[0].Samples  // for whose whole range a batch must grow
 	all[390].Samples = meters(1, 160_000, random)[0].Samples // from which on the pool then hands the series back
 	for _, query := range []string{"sum by (feeder) (rate(m[160000m]) * time())", "topk(3, abs(m))", "avg by (id) (m)",
-		`label_join(m, "A", "", "feeder")`, "m"} {
+		`label_join(m, "A", "", "feeder")`} {
 		req := stream.Query{PromQL: query, Step: 100 * minute, Request: stream.Request{End: 160_000 * minute}}
 		want := answer(newTree(all, 1), req)
 		parallel := newTree(all, 1)

@@ -57,7 +57,7 @@ func (t *tree) harsh(seed uint64, tableBytes int64) *tree {
 func (t *tree) env() *promql.Env {
 	var held int64
 	return &promql.Env{
-		MaxBytes: 1 << 30, TableBytes: t.tableBytes, Workers: t.workers, ReadsAhead: true,
+		MaxBytes: 1 << 30, TableBytes: t.tableBytes, Workers: t.workers,
 		Working: func() error {
 			if t.onWorking != nil {
 				t.onWorking()

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // A window computes each step of a series from the samples near that step. It is a
@@ -56,15 +57,28 @@ func (w *window) selectsNewest() bool { return w.Function == selectValue || w.Fu
 // over evaluates w on each series of in, which has staleness markers only if w.selectsNewest.
 func (w *window) over(env *Env, in samples) columns {
 	return func(emit func(column) error) error {
-		s := &slider{window: w, env: env, emit: emit, memory: env.hold("the range of one series")}
+		s := w.newSlider(env, emit)
 		defer s.memory.release()
-		s.chooseKernel()
-		s.isPinned = w.isSameAtEachStep()
 		if err := in(s.add); err != nil {
 			return err
 		}
 		return s.endSeries()
 	}
+}
+
+func (w *window) newSlider(env *Env, emit func(column) error) *slider {
+	s := &slider{window: w, env: env, emit: emit, memory: env.hold("the range of one series"), isPinned: w.isSameAtEachStep()}
+	s.chooseKernel()
+	return s
+}
+
+// samplesIn returns the samples of a stored piece that w takes. No client sees them, so this is the last chance to check them.
+func (w *window) samplesIn(piece stream.Record, decoder *chunk.Decoder) (chunk.Samples, error) {
+	run, err := piece.Samples(decoder)
+	if piece.Summary().NaNSum != 0 && !w.selectsNewest() {
+		run = withoutStale(run)
+	}
+	return run, err
 }
 
 // A slider moves a window over one series after another. It holds the samples of

@@ -81,7 +81,7 @@ func (r *streamRun) newEnv(memory, excess *flow.Reservation, tables, maxPasses, 
 	}
 	return &promql.Env{
 		Reserve: reserve, MaxBytes: limit, TableBytes: each * 3 / 4 / int64(tables), MaxPasses: maxPasses,
-		Working: r.pump.Working, Sparse: r.out.Sparse, ReadsAhead: r.req.resamples, Workers: min(workers, int(each/8/promql.WorkerBytes)),
+		Working: r.pump.Working, Sparse: r.out.Sparse, Workers: min(workers, int(each/8/promql.WorkerBytes)),
 	}
 }
 
@@ -95,9 +95,7 @@ func (r *streamRun) evaluate(plan *promql.Plan) error {
 	defer excess.Release()
 	defer r.endTurn()
 	tables, maxPasses, workers := streamsOf(plan)+1, maxRootPasses, workersOn(runtime.GOMAXPROCS(0))
-	if r.req.resamples {
-		workers *= 2 // they take turns with the task's encoders
-	} else if r.req.Tier == 1 {
+	if r.req.Tier == 1 {
 		tables, workers = max(len(r.req.Shards), 1), r.spareCores
 		maxPasses = tables * maxShardPasses
 	}

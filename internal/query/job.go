@@ -55,7 +55,7 @@ type streamJob struct {
 	readAhead int
 	// taskBytes is what the task that this job belongs to holds on the same server, for as long as it runs.
 	taskBytes int64
-	// resamples says that the run merges the stored series of all its shards, and then computes its plan once, on several cores.
+	// resamples says that the client computes its plan itself. The run reads the samples for that, within the plan's retention.
 	resamples bool
 	// ending is the client's Ending, if that applies.
 	ending func()
@@ -139,9 +139,7 @@ func (e *Engine) overhead(j streamJob) int {
 	}
 	if j.plan != nil || j.Stage != nil {
 		once += operatorFloor
-		if j.resamples {
-			once += promql.ShardBytes
-		} else if j.Tier == 1 {
+		if j.Tier == 1 {
 			each += streamsOf(j.plan) * promql.ShardBytes
 		}
 	}

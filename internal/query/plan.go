@@ -64,12 +64,17 @@ func (e *Engine) run(ctx context.Context, req streamJob, out feed.Outlet, accoun
 		return r.evaluate(req.plan)
 	}
 	r.pump.DeferCopies() // every record lies in a buffer that goes to Release
-	return r.pump.Run(req.Request, func(rest stream.Request) (stream.Source, error) { return r.merge(rest), nil })
+	return r.pump.Run(req.Request, func(rest stream.Request) (stream.Source, error) {
+		if req.resamples {
+			return openRetained(rest, r.readRetained), nil
+		}
+		return r.merge(rest), nil
+	})
 }
 
 // merge builds the tree below this server, and asks every child at once.
 func (r *streamRun) merge(req stream.Request) stream.Source {
-	if req.Stage != nil && (r.req.resamples || r.readsSideBySide(req)) {
+	if req.Stage != nil && r.readsSideBySide(req) {
 		return promql.OpenShard(r.env, req, r.merge)
 	}
 	groups := slices.Collect(groups(r.req.tree, r.req.Tier, req.Shards))

@@ -60,8 +60,10 @@ func (e *Engine) jobFor(t *topology.Topology, req stream.Query, who Client) stre
 	if j.Tier = e.tierFor(t, req.Request, who.Plan); !who.Task {
 		return j
 	}
-	j.Tier, j.taskBytes = min(j.Tier, e.tierForTask(t, req.Request, who.Plan)), who.Overhead
-	j.resamples = who.Plan != nil && j.Tier == 1 && who.Plan.OnlyResamples()
+	if j.resamples = who.Resampling != nil; j.resamples {
+		j.Request, j.plan = who.Resampling.Read(j.Request), nil
+	}
+	j.Tier, j.taskBytes = min(j.Tier, e.tierForTask(t, req.Request, j.plan)), who.Overhead
 	if who.Plan != nil && !j.resamples {
 		return e.readingAhead(j, e.spareMemory()-who.Overhead)
 	}
@@ -71,12 +73,15 @@ func (e *Engine) jobFor(t *topology.Topology, req stream.Query, who Client) stre
 	return e.readingAhead(j, (e.cfg.Ledger.Free(flow.Large)-who.Overhead)*5/6) // the rest is for other queries
 }
 
+// MostChildren returns how many shards or leaves a task on that server may read itself.
+func MostChildren(server *topology.Node) int { return int(server.Memory / bytesPerChild) }
+
 // tierForTask returns the lowest tier that this server has the memory to play, since each hop costs a copy and a cipher.
 // But the leaves stay in for a query whose result may be much smaller than what it reads, and the whole tree for one that has only this task.
 func (e *Engine) tierForTask(t *topology.Topology, req stream.Request, plan *promql.Plan) int {
-	children := int(e.cfg.Self.Memory / bytesPerChild)
+	children := MostChildren(e.cfg.Self)
 	switch {
-	case (plan == nil || plan.OnlyResamples()) && len(req.Shards) <= children:
+	case plan == nil && len(req.Shards) <= children:
 		return 1
 	case (plan == nil || !plan.CombinesSeries()) && len(t.TreeOf(e.cfg.Self).Tier(1)) <= children:
 		return 2

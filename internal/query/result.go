@@ -33,6 +33,8 @@ type Client struct {
 	IsImpatient bool
 	// Plan is set if the caller has compiled the request itself, to read the plan's notes later.
 	Plan *promql.Plan
+	// Resampling, if set, is all of Plan's work, which the caller of a Task does itself. The result is then the stored samples for it.
+	Resampling *promql.Resampling
 	// Overrides, if set, gathers those that concern the result, each before the first frame that it concerns.
 	Overrides *stream.OverrideSet
 	// Continues says that the client will join the result to an earlier one, so both need the same retention cutoff.

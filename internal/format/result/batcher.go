@@ -44,6 +44,9 @@ type Batcher struct {
 	HoldsNoFrames bool
 	// RunBytes, if set, ends a run early, for a format in which runs do not show.
 	RunBytes int
+	// Points, if set, says that the caller computes at most so many points from a piece, which count in place of its samples.
+	// A batch then ends inside a series only if it has all of Size.Bytes, and if that series is known to go on.
+	Points func(chunk.Summary) int
 	// Reserve, if set, is called before a run grows to runBytes, and may refuse it.
 	Reserve func(ctx context.Context, key series.Key, runBytes int) error
 
@@ -68,7 +71,7 @@ func (b *Batcher) Next(ctx context.Context, dst []byte, size Size) ([]byte, erro
 // a Batcher can thus copy side by side. Their Frames must take frames back from any goroutine.
 func (b *Batcher) Plan(ctx context.Context, out *Batch, size Size) error {
 	*out = Batch{records: append(out.records[:0], b.carry...), loans: out.loans[:0]}
-	for b.err == nil && !out.reaches(size) {
+	for b.err == nil && !b.isFull(out, size) {
 		if b.frame != nil && b.read < len(b.frame.Bytes) {
 			b.err = b.take(ctx, out)
 			continue
@@ -97,6 +100,15 @@ func (b *Batcher) Plan(ctx context.Context, out *Batch, size Size) error {
 		return b.err
 	}
 	return nil
+}
+
+func (b *Batcher) isFull(out *Batch, size Size) bool {
+	if b.Points != nil && out.EndsSeries { // leave room to finish a series
+		size.Bytes -= size.Bytes / 4
+	} else if b.Points != nil {
+		return out.whole >= size.Bytes
+	}
+	return out.reaches(size)
 }
 
 func (b *Batcher) nextFrame(ctx context.Context) error {
@@ -148,6 +160,14 @@ func (b *Batcher) takePiece(ctx context.Context, out *Batch, piece stream.Record
 		if err := b.Reserve(ctx, b.key, len(out.records)-out.whole+len(piece)); err != nil {
 			return err
 		}
+	}
+	if b.Points != nil {
+		if len(out.records)-out.whole >= max(b.RunBytes, 1) {
+			b.endRun(out)
+		}
+		out.borrow(b.frame, b.read-len(piece), b.read)
+		b.samples += b.Points(piece.Summary())
+		return nil
 	}
 	count, room := piece.Summary().Count, MaxRun-b.samples
 	if count <= room {

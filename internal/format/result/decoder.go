@@ -15,7 +15,7 @@ type Decoder struct{ chunks chunk.Decoder }
 // Decode returns a piece's samples, which are valid until the next call.
 func (d *Decoder) Decode(piece stream.Record) (chunk.Samples, error) {
 	if piece.Contested() {
-		return chunk.Samples{}, errContested(piece)
+		return chunk.Samples{}, Contested(piece.Key())
 	}
 	return piece.Samples(&d.chunks)
 }
@@ -24,7 +24,7 @@ func (d *Decoder) Decode(piece stream.Record) (chunk.Samples, error) {
 // times that are not listed. It returns the values that the integers stand for too.
 func (d *Decoder) DecodeScaled(piece stream.Record) (chunk.Scaled, []float64, error) {
 	if piece.Contested() {
-		return chunk.Scaled{}, nil, errContested(piece)
+		return chunk.Scaled{}, nil, Contested(piece.Key())
 	}
 	return piece.Scaled(&d.chunks)
 }
@@ -44,7 +44,7 @@ func (d *Decoder) Each(records []byte, visit func(series.Key, chunk.Samples) err
 func (d *Decoder) Verify(records []byte) error {
 	return eachPiece(records, func(piece stream.Record) error {
 		if piece.Contested() {
-			return errContested(piece)
+			return Contested(piece.Key())
 		}
 		return piece.Verify(&d.chunks)
 	})
@@ -62,6 +62,7 @@ func eachPiece(records []byte, visit func(stream.Record) error) error {
 	return nil
 }
 
-func errContested(piece stream.Record) error {
-	return fmt.Errorf("series %.200v: a contested value has reached the result", piece.Key())
+// Contested returns the error for a series of a result with a value that its replicas do not know.
+func Contested(key series.Key) error {
+	return fmt.Errorf("series %.200v: a contested value has reached the result", key)
 }

@@ -57,7 +57,7 @@ func (s *Span) AddRecords(records []byte) error {
 			s.missing = withGap(s.missing, record.Shard(), later(s.last(), record.Position()))
 		case stream.Progress:
 		default:
-			return fmt.Errorf("a record of kind %d does not belong in an export", record.Kind())
+			return Misplaced(record)
 		}
 	}
 	return nil
@@ -87,6 +87,11 @@ func (s *Span) Add(key series.Key, run chunk.Summary) error {
 	}
 	s.lastTime, s.oldest = run.MaxTime, min(s.oldest, run.MinTime)
 	return nil
+}
+
+// Misplaced returns the error for a kind of record that an export cannot have.
+func Misplaced(record stream.Record) error {
+	return fmt.Errorf("a record of kind %d does not belong in an export", record.Kind())
 }
 
 // Disorder returns the error for a sample that does not lie after the one before it.

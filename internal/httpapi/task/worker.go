@@ -22,6 +22,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
 	"kestrelgrid.example/sluice/internal/transfer/worker"
 )
@@ -171,7 +172,8 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 		form.Release()
 		return s.doDay(ctx, t, req, who)
 	}
-	outcome, err := s.worker.Run(ctx, t, func(ctx context.Context, taskBytes int64, ending func()) (worker.Source, error) {
+	who.Resampling = s.resampling(plan, req.Request)
+	outcome, err := s.worker.Run(ctx, t, who.Resampling, func(ctx context.Context, taskBytes int64, ending func()) (worker.Source, error) {
 		who.Overhead, who.Ending = taskBytes+form.Bytes(), ending
 		form.Release()
 		return s.Open(ctx, req, who)
@@ -181,4 +183,14 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 		outcome.ZoneDigest = plan.Zone.Digest()
 	}
 	return outcome, err
+}
+
+// resampling returns the plan's work if the task's encoders should do it, and otherwise nil. An aggregate is smaller than
+// its samples, so the leaves compute it unless those can come straight from storage to a worker, as every machine has one.
+func (s *server) resampling(plan *promql.Plan, req stream.Request) *promql.Resampling {
+	r := plan.Resampling(req)
+	if r != nil && r.Aggregates() && (s.Self.Role != topology.Worker || s.Topology.Snapshot().Shards > query.MostChildren(s.Self)) {
+		return nil
+	}
+	return r
 }

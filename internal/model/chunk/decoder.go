@@ -127,7 +127,7 @@ func (d *Decoder) readSamples(count int, scaleByte byte) {
 	}
 
 	if d.wanted.summary {
-		d.summary.Join(s.summarize(values))
+		d.summary.Join(s.SummarizeInto(values))
 	} else {
 		s.Scale.floats(values, s.Integers)
 	}

@@ -56,13 +56,13 @@ func (s *Scaled) ListTimes(space []int64) {
 // Summarize describes s, which must not be empty. Like Scale.Floats, it leaves the
 // values' bits in place of the integers.
 func (s *Scaled) Summarize() Summary {
-	summary := s.summarize(asFloats(s.Integers))
+	summary := s.SummarizeInto(asFloats(s.Integers))
 	s.Scale = FloatBits
 	return summary
 }
 
-// summarize describes s, and leaves what its integers stand for in values.
-func (s *Scaled) summarize(values []float64) Summary {
+// SummarizeInto describes s, and leaves what its integers stand for in values.
+func (s *Scaled) SummarizeInto(values []float64) Summary {
 	summary := Summary{Count: s.Len(), MinTime: s.Time(0), MaxTime: s.Time(s.Len() - 1)}
 	if s.Scale <= maxDecimals {
 		summary.Sum = vector.DivideAndSum(values, s.Integers, s.Scale.divisor(), s.Times, s.First-s.Step, s.Step)

@@ -3,6 +3,7 @@ package encode
 import (
 	"math/bits"
 
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -15,10 +16,17 @@ func addColumns(set ColumnSet, labels []string, records []byte) ColumnSet {
 		if err != nil || bits.OnesCount64(set) == len(labels) {
 			break
 		}
-		for i, label := range labels {
-			if set&(1<<i) == 0 && record.Kind() == stream.Piece && record.Key().Get(label) != nil {
-				set |= 1 << i
-			}
+		if record.Kind() == stream.Piece {
+			set = addLabels(set, labels, record.Key())
+		}
+	}
+	return set
+}
+
+func addLabels(set ColumnSet, labels []string, key series.Key) ColumnSet {
+	for i, label := range labels {
+		if set&(1<<i) == 0 && key.Get(label) != nil {
+			set |= 1 << i
 		}
 	}
 	return set

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
 )
 
 type (
@@ -32,6 +33,9 @@ type Encoding struct {
 	columns table.Columns
 	// batchRoom is what each batch gets from the start, where that memory is reserved anyway.
 	batchRoom int
+	// resampling, if set, makes the rows from points, and newRows then stands in for NewEncoder.
+	resampling *promql.Resampling
+	newRows    func() integerRows
 }
 
 // Nothing only verifies.
@@ -72,20 +76,35 @@ func Arrow(columns table.Columns) Encoding {
 // Parquet makes row groups.
 func Parquet(columns table.Columns, plainValues bool, layout table.Layout) Encoding {
 	return inRows(columns, parquet.BlockSamples, func() (rows, adder) {
-		return fromIntegers(newParquetEncoder(columns, plainValues), layout, parquet.BlockSamples)
+		return fromIntegers(inLayout(newParquetEncoder(columns, plainValues), layout, parquet.BlockSamples))
 	})
 }
 
-// BoundedParquet is Parquet for a server, which must know its memory: an Encoder
-// holds parquet.EncoderBytes(blockSamples), and a batch ends after batchBytes. hasTime is its HasTime.
-func BoundedParquet(columns table.Columns, plainValues bool, layout table.Layout, blockSamples, batchBytes int, hasTime func() bool) Encoding {
-	e := inRows(columns, blockSamples, func() (rows, adder) {
-		encoder := newParquetEncoder(columns, plainValues)
-		encoder.Limit(blockSamples)
-		encoder.HasTime = hasTime
-		return fromIntegers(encoder, layout, blockSamples)
-	})
-	e.Batch.Bytes, e.Batch.KeyBytes, e.batchRoom = batchBytes, blockSamples/4, batchBytes
+// BoundedParquet is Parquet for a server, which must know its memory.
+type BoundedParquet struct {
+	Columns     table.Columns
+	PlainValues bool
+	Layout      table.Layout
+	// An Encoder holds parquet.EncoderBytes(BlockSamples), and a batch ends after BatchBytes.
+	BlockSamples, BatchBytes int
+	// HasTime is the parquet.Encoder's.
+	HasTime func() bool
+	// Resampling, if set, says that the frames have the stored samples from which the rows are computed.
+	// A Pipeline then holds a promql.Resampler for each Encoder, and one more.
+	Resampling *promql.Resampling
+}
+
+// Encoding returns the encoding that p describes.
+func (p BoundedParquet) Encoding() Encoding {
+	newRows := func() integerRows {
+		encoder := newParquetEncoder(p.Columns, p.PlainValues)
+		encoder.Limit(p.BlockSamples)
+		encoder.HasTime = p.HasTime
+		return inLayout(encoder, p.Layout, p.BlockSamples)
+	}
+	e := inRows(p.Columns, p.BlockSamples, func() (rows, adder) { return fromIntegers(newRows()) })
+	e.Batch.Bytes, e.Batch.KeyBytes, e.batchRoom = p.BatchBytes, p.BlockSamples/4, p.BatchBytes
+	e.resampling, e.newRows = p.Resampling, newRows
 	return e
 }
 
@@ -141,14 +160,17 @@ type integerRows interface {
 	Add(series.Key, chunk.Scaled, []float64)
 }
 
-func fromIntegers(encoder *parquet.Encoder, layout table.Layout, blockSamples int) (rows, adder) {
+func inLayout(encoder *parquet.Encoder, layout table.Layout, blockSamples int) integerRows {
 	if layout.Micros {
 		encoder.UseMicros()
 	}
-	var to integerRows = encoder
 	if layout.GroupRows > 0 {
-		to = parquet.NewSmallGroups(encoder, layout.GroupRows, blockSamples)
+		return parquet.NewSmallGroups(encoder, layout.GroupRows, blockSamples)
 	}
+	return encoder
+}
+
+func fromIntegers(to integerRows) (rows, adder) {
 	var decoder result.Decoder
 	return to, func(piece stream.Record) error {
 		scaled, values, err := decoder.DecodeScaled(piece)

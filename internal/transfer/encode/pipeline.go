@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/ordered"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/promql"
 )
 
 // A Pipeline turns a range's frames into blocks of output, in a client's lane or in a server's task. Each of its
@@ -30,12 +31,16 @@ type Pipeline struct {
 	Write         Emitter
 	// Written is told what each batch has added. A stall of the frames ends a batch, which may then be empty.
 	Written func(series, samples int64, stalled bool) error
+	// unfinished has the series in which the last batch ended, if the Encoding resamples.
+	unfinished *promql.Resampler
 
 	stopping atomic.Bool
 	// These belong to the encoder that has filled taking. It may wait long for frames, so that is no mutex.
 	taking chan struct{}
 	line   ordered.Line
 	end    error
+	// inSeries says that the last batch that was taken does not end a series.
+	inSeries bool
 }
 
 // Stop ends the pipeline after the batches that are under way.
@@ -55,12 +60,19 @@ type batch struct {
 	turn    *ordered.Turn
 	columns ColumnSet
 	stalled bool
+
+	// These matter only to a resamplingEncoder.
+	continuesSeries bool
+	unfinished      *promql.Resampler
 }
 
 // Run goes on until the frames end, or until the output fails, which it returns.
 // It calls stopFrames when it needs no more of them, for the sake of an encoder that waits for one.
 func (p *Pipeline) Run(ctx context.Context, encoders int, stopFrames func()) error {
 	p.taking = make(chan struct{}, 1)
+	if r := p.Encoding.resampling; r != nil {
+		p.Batcher.Points = r.MostPoints
+	}
 	pool, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, stopFrames)
 	for range encoders {
@@ -72,7 +84,7 @@ func (p *Pipeline) Run(ctx context.Context, encoders int, stopFrames func()) err
 func (p *Pipeline) encode(ctx context.Context) error {
 	var b batch
 	b.planned.Grow(p.Encoding.batchRoom)
-	var encode Encoder
+	var encode batchEncoder
 	emit := func(block []byte) error {
 		if err := b.turn.Wait(ctx); err != nil {
 			return err
@@ -80,21 +92,17 @@ func (p *Pipeline) encode(ctx context.Context) error {
 		return p.Write(block)
 	}
 	for p.take(ctx, &b) {
-		if err := b.prepare(); err != nil {
-			return err
-		}
+		b.prepare(p.Columns.Load())
 		var last []byte
 		if len(b.records) > 0 {
 			if encode == nil { // a small export needs few encoders' buffers
-				encode = p.Encoding.NewEncoder(emit)
+				encode = p.newEncoder(emit)
 			}
 			var err error
-			last, err = encode(b.records)
-			if err != nil {
+			if last, err = encode(ctx, &b); err != nil {
 				return err
 			}
 		}
-		b.columns = addColumns(p.Columns.Load(), p.Encoding.columns, b.records)
 		if err := b.turn.Finish(ctx, func() error { return p.commit(&b, last) }); err != nil {
 			return err
 		}
@@ -105,14 +113,34 @@ func (p *Pipeline) encode(ctx context.Context) error {
 	return nil
 }
 
-// prepare collects the records that take has assigned to b, and sums them up.
-func (b *batch) prepare() error {
+// A batchEncoder is an Encoder that also adds what it writes to the batch's span and columns.
+type batchEncoder func(context.Context, *batch) (last []byte, err error)
+
+func (p *Pipeline) newEncoder(emit Emitter) batchEncoder {
+	if p.Encoding.resampling != nil {
+		return (&resamplingEncoder{pipeline: p, emit: emit, rows: p.Encoding.newRows()}).encode
+	}
+	encode := p.Encoding.NewEncoder(emit)
+	return func(_ context.Context, b *batch) ([]byte, error) {
+		if err := b.span.AddRecords(b.records); err != nil {
+			return nil, err
+		}
+		last, err := encode(b.records)
+		if err == nil {
+			b.columns = addColumns(b.columns, p.Encoding.columns, b.records)
+		}
+		return last, err
+	}
+}
+
+// prepare collects the records that take has assigned to b.
+func (b *batch) prepare(known ColumnSet) {
 	b.records = b.planned.Gather()
 	if b.frame != nil {
 		b.records = b.frame.Bytes
 	}
 	b.span.Reset()
-	return b.span.AddRecords(b.records)
+	b.columns = known
 }
 
 // take assigns the next batch to b, and reports whether there was one. Encoders
@@ -135,6 +163,7 @@ func (p *Pipeline) take(ctx context.Context, b *batch) bool {
 		return false
 	}
 	b.turn = p.line.Take()
+	b.continuesSeries, p.inSeries = p.inSeries, !b.planned.EndsSeries
 	return true
 }
 
@@ -151,6 +180,7 @@ func (p *Pipeline) commit(b *batch, last []byte) error {
 	}
 	after := p.State.Tally.Totals()
 	p.Columns.Or(b.columns)
+	p.unfinished, b.unfinished = b.unfinished, nil
 	if len(b.records) > 0 {
 		p.BetweenSeries = b.planned.EndsSeries
 	}

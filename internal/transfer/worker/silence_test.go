@@ -18,7 +18,7 @@ func freezeDriver(t *testing.T, work task.Task) {
 		const roundTrip = 500 * time.Millisecond
 		w, ended := &Worker{Ledger: flow.NewLedger(1 << 30), Cores: 1}, make(chan error, 1)
 		go func() {
-			_, err := w.Run(t.Context(), work, func(ctx context.Context, _ int64, _ func()) (Source, error) {
+			_, err := w.Run(t.Context(), work, nil, func(ctx context.Context, _ int64, _ func()) (Source, error) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			})

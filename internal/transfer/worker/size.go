@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/parquet"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
 )
 
 const (
@@ -40,6 +41,8 @@ func SocketBytes(ledger *flow.Ledger) int {
 type taskSize struct {
 	columns table.Columns
 	layout  table.Layout
+	// resampling is nil unless the encoders compute the rows.
+	resampling *promql.Resampling
 
 	encoders, blockSamples int
 	// parts are being filled or sent, each over a socket of its own.
@@ -51,9 +54,9 @@ type taskSize struct {
 }
 
 // sizeTask returns the fastest size that takes at most half of the free memory, or else the smallest.
-func sizeTask(ledger *flow.Ledger, cores int, columns table.Columns, layout table.Layout) taskSize {
+func sizeTask(ledger *flow.Ledger, cores int, columns table.Columns, layout table.Layout, resampling *promql.Resampling) taskSize {
 	s := taskSize{
-		columns: columns, layout: layout,
+		columns: columns, layout: layout, resampling: resampling,
 		encoders: min(cores, maxEncoders), blockSamples: parquet.BlockSamples, footerBytes: 16 << 20,
 		parts: 5, partBytes: s3.PartBytes,
 		socketBytes: cmp.Or(2*SocketBytes(ledger), tunedSocketBytes), // Linux doubles a cap
@@ -92,6 +95,9 @@ func (s taskSize) bytes() int64 {
 	encoders := s.encoders * (batch + footer + parquet.EncoderBytes(s.blockSamples))
 	if s.isRoomy() {
 		encoders += s.encoders * parquet.ThoroughBytes(s.blockSamples)
+	}
+	if s.resampling != nil {
+		encoders += (s.encoders + 1) * promql.ResamplerBytes
 	}
 	list := 0
 	if s.lists {

@@ -20,6 +20,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/format/task"
+	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/transfer/encode"
 )
 
@@ -61,12 +62,13 @@ type Source interface {
 type Opener func(ctx context.Context, taskBytes int64, ending func()) (Source, error)
 
 // Run does a task. It ends early with ctx, or when nobody polls.
-func (w *Worker) Run(ctx context.Context, t task.Task, open Opener) (task.Outcome, error) {
+// resampling is set if the source has stored samples, and the task computes its rows from them.
+func (w *Worker) Run(ctx context.Context, t task.Task, resampling *promql.Resampling, open Opener) (task.Outcome, error) {
 	columns, err := table.NewColumns(t.LabelColumns)
 	if err := cmp.Or(err, t.Layout.Check()); err != nil {
 		return task.Outcome{}, fault.New(fault.BadRequest, "%v", err)
 	}
-	size := sizeTask(w.Ledger, w.Cores, columns, t.Layout)
+	size := sizeTask(w.Ledger, w.Cores, columns, t.Layout, resampling)
 	size.lists = t.List && size.isRoomy()
 	return w.supervise(ctx, t, size.partBytes, func(ctx context.Context, running *runningTask) (task.Outcome, error) {
 		source, err := open(ctx, size.bytes(), running.noteEnding)
@@ -194,8 +196,11 @@ func (r *runningTask) write(ctx context.Context, t task.Task, size taskSize, sou
 	}
 
 	p := &encode.Pipeline{State: t.State}
-	hasTime := func() bool { return size.isRoomy() && parts.IsHeldUp() }
-	p.Encoding = encode.BoundedParquet(size.columns, t.PlainValues, t.Layout, size.blockSamples, size.batchBytes(), hasTime)
+	p.Encoding = encode.BoundedParquet{
+		Columns: size.columns, PlainValues: t.PlainValues, Layout: t.Layout, Resampling: size.resampling,
+		BlockSamples: size.blockSamples, BatchBytes: size.batchBytes(),
+		HasTime: func() bool { return size.isRoomy() && parts.IsHeldUp() },
+	}.Encoding()
 	p.Batcher = result.Batcher{Frames: source, RunBytes: runBytes, HoldsNoFrames: true}
 	defer p.Batcher.Close()
 	p.Write = upload.File.Add

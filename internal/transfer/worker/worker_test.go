@@ -56,7 +56,7 @@ func runTask(t *testing.T, options apitest.Options, work task.Task, url string, 
 		}
 	})
 	work.ID, work.List = "1", true
-	_, err := w.Run(ctx, work, func(ctx context.Context, bytes int64, _ func()) (Source, error) {
+	_, err := w.Run(ctx, work, nil, func(ctx context.Context, bytes int64, _ func()) (Source, error) {
 		reserved = bytes
 		return tree.Open(ctx, stream.Query{Request: stream.Request{End: series.MaxTime}}, query.Client{Overhead: bytes})
 	})
@@ -70,7 +70,7 @@ func TestARefusalSaysWhetherOtherWorkIsInTheWay(t *testing.T) {
 	for holder, want := range map[flow.Pool]fault.Reason{flow.Forms: fault.TooSmall, flow.Large: "", flow.Saving: ""} {
 		w := &Worker{Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Cores: 1}
 		w.Ledger.Charge(holder, 12<<20)
-		_, err := w.Run(t.Context(), task.Task{ID: "1"}, func(_ context.Context, bytes int64, _ func()) (Source, error) {
+		_, err := w.Run(t.Context(), task.Task{ID: "1"}, nil, func(_ context.Context, bytes int64, _ func()) (Source, error) {
 			_, err := w.Ledger.Reserve(flow.Large, bytes)
 			return nil, err
 		})
