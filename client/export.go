@@ -37,7 +37,9 @@ type Query struct {
 
 	// AllowPartial leaves out shards that have no quorum, and names them in the trailer.
 	AllowPartial bool
-	// ShardWait is how long to wait for a shard's quorum. The default is 15 s.
+	// AllowUnconfirmed reads those shards from one surviving replica instead, if they have any. It implies AllowPartial.
+	AllowUnconfirmed bool
+	// ShardWait is how long to wait for a shard's quorum. The default is 15 s, or 3 s with AllowUnconfirmed.
 	ShardWait time.Duration
 
 	// Shards, ShardCount and After narrow the export, to fetch what a MissingShard names.
@@ -60,6 +62,8 @@ type Trailer struct {
 	Checksum        uint64
 	// MissingShards is empty unless the query allowed a partial result and got one.
 	MissingShards []MissingShard
+	// UnconfirmedShards may lack later writes, and show samples that were since deleted or replaced.
+	UnconfirmedShards []int
 	// Warnings says why the result may not be what was meant, as when Lookback is too short for some series.
 	Warnings []string
 }
@@ -147,7 +151,8 @@ func (r *seriesBuilder) add(key series.Key, samples chunk.Samples) error {
 func (q Query) request() (fetch.Query, error) {
 	request := fetch.Query{
 		Match: q.Match, PromQL: q.PromQL, Start: millis(q.Start, series.MinTime), End: millis(q.End, series.MaxTime),
-		Step: q.Step.Milliseconds(), Agg: q.Agg, AllowPartial: q.AllowPartial, Shards: q.Shards,
+		Step: q.Step.Milliseconds(), Agg: q.Agg, Shards: q.Shards,
+		AllowPartial: q.AllowPartial || q.AllowUnconfirmed, AllowUnconfirmed: q.AllowUnconfirmed,
 		ShardCount: q.ShardCount, Zone: q.Zone, Lookback: q.Lookback.Milliseconds(),
 	}.WithZoneRules()
 	if q.Step%time.Millisecond != 0 || q.Lookback%time.Millisecond != 0 {
@@ -187,7 +192,7 @@ func millis(t time.Time, none int64) int64 {
 }
 
 func newTrailer(t result.Trailer, shardCount int, warnings []string) Trailer {
-	trailer := Trailer{Series: t.Series, Samples: t.Samples, Checksum: t.Checksum, Warnings: warnings}
+	trailer := Trailer{Series: t.Series, Samples: t.Samples, Checksum: t.Checksum, UnconfirmedShards: t.Unconfirmed, Warnings: warnings}
 	for _, gap := range t.Missing {
 		missing := MissingShard{Shard: gap.Shard, ShardCount: shardCount}
 		if !gap.After.IsZero() {

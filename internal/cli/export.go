@@ -98,7 +98,10 @@ it is partial. The output has its final name only once it is verified.`,
 	flags.DurationVar(&job.SplitAfter, "split-after", time.Second, "try one request for this `duration`, before --parallel cuts up the rest")
 	flags.BoolVar(&job.Query.AllowPartial, "allow-partial", false,
 		"leave out shards that have no quorum, and name them in the trailer")
-	flags.DurationVar(&c.shardWait, "shard-wait", stream.DefaultShardWait, "how long to wait for a shard's quorum")
+	flags.BoolVar(&job.Query.AllowUnconfirmed, "allow-unconfirmed", false,
+		"read shards that have no quorum from one surviving replica, and name them in the trailer; implies --allow-partial")
+	flags.DurationVar(&c.shardWait, "shard-wait", stream.DefaultShardWait,
+		"how long to wait for a shard's quorum; with --allow-unconfirmed the default is 3s")
 	flags.BoolVar(&c.estimate, "estimate", false, "print the export's estimated size, and export nothing")
 	flags.StringVar(&c.plan, "plan", "",
 		"`file` that splits one job among several clients: --parts writes it, and --part reads it")
@@ -164,6 +167,7 @@ func exportUsage(cmd *cobra.Command, err error) error {
 // prepare turns the flags into c.job. Its errors are mistakes of usage.
 func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 	given := cmd.Flags().Changed
+	c.job.Query.AllowPartial = c.job.Query.AllowPartial || c.job.Query.AllowUnconfirmed
 	switch {
 	case len(args) > 0:
 		return usagef("%q belongs to no flag; a selector goes after --match, in quotes", args[0])
@@ -239,7 +243,7 @@ func (c *exportCommand) readEarlierDays(given func(flag string) bool, undated ex
 
 func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
 	now := time.Now()
-	c.query.AllowPartial, c.query.isOneOfDays = c.job.Query.AllowPartial, c.last > 1
+	c.query.AllowPartial, c.query.AllowUnconfirmed, c.query.isOneOfDays = c.job.Query.AllowPartial, c.job.Query.AllowUnconfirmed, c.last > 1
 	if c.job.Query, err = c.query.resolve(given, now); err != nil {
 		return err
 	}

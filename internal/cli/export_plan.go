@@ -25,7 +25,7 @@ func (c *exportCommand) readPart(given func(flag string) bool) error {
 		return usagef("--part: %v", err)
 	}
 	c.isPart = true
-	query.AllowPartial = c.job.Query.AllowPartial
+	query.AllowPartial, query.AllowUnconfirmed = c.job.Query.AllowPartial, c.job.Query.AllowUnconfirmed
 	c.job.Query, c.job.Planned, c.job.JobMinimum, c.day = query, plan.Made, plan.Minimum, plan.Day
 	c.job.DateZone, c.job.JobKeys = plan.DateZone, files.KeyRange{After: plan.Query.After, Through: plan.Query.Through}
 	return nil

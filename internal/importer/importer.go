@@ -221,6 +221,10 @@ func (j *importJob) readExport(ctx context.Context, in *input, visit files.Visit
 	} else if err != nil {
 		return err
 	}
+	if shards := verified.Trailer.Unconfirmed; len(shards) > 0 {
+		return fmt.Errorf("%s has unconfirmed samples of shard %d, which may have been deleted or replaced, so it cannot be imported; "+
+			"export again once that shard has a quorum", verified.Name, shards[0])
+	}
 	if verified.Trailer.Partial() && !j.AllowPartial {
 		return fmt.Errorf("%s is a partial export, with %d shards missing; --allow-partial accepts that",
 			verified.Name, len(verified.Trailer.Missing))

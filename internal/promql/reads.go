@@ -24,7 +24,7 @@ func (p *Plan) Reads(req stream.Query) (reads []stream.Request) {
 
 // templateOf returns the fields of a client's request that all of its plan's reads share.
 func templateOf(req stream.Request) stream.Request {
-	return stream.Request{Shards: req.Shards, AllowPartial: req.AllowPartial, ShardWait: req.ShardWait}
+	return stream.Request{Shards: req.Shards, AllowPartial: req.AllowPartial, AllowUnconfirmed: req.AllowUnconfirmed, ShardWait: req.ShardWait}
 }
 
 // timesOf returns the range of the samples that are read for a selector's window.

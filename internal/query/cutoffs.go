@@ -37,7 +37,8 @@ func CutoffProbes(t *topology.Topology, reads []stream.Request) (probes []stream
 				probes = append(probes, CutoffProbe(nil, read.Start))
 			}
 			probe := &probes[len(probes)-1]
-			probe.ShardCount, probe.AllowPartial, probe.ShardWait = t.Shards, read.AllowPartial, read.ShardWait
+			probe.ShardCount, probe.ShardWait = t.Shards, read.ShardWait
+			probe.AllowPartial, probe.AllowUnconfirmed = read.AllowPartial, read.AllowUnconfirmed
 			probe.Shards, asked[shard] = append(probe.Shards, shard), true
 		}
 	}
@@ -55,7 +56,7 @@ func CheckCutoff(t *topology.Topology, req stream.Request, cutoff int64, first f
 	skipped := stream.Query{Request: stream.Request{
 		Content: stream.Keys, Selectors: selector.Written(req.Selectors), Start: req.Start, End: min(req.End, cutoff-1),
 		Shards: ShardsOf(t, req), ShardCount: t.Shards, After: req.After, Through: req.Through,
-		AllowPartial: req.AllowPartial, ShardWait: req.ShardWait,
+		AllowPartial: req.AllowPartial, AllowUnconfirmed: req.AllowUnconfirmed, ShardWait: req.ShardWait,
 	}}
 	beforeLag := cutoff - calendar.Day - 1
 	for skipped.Start <= skipped.End && len(skipped.Shards) > 0 {
@@ -66,6 +67,9 @@ func CheckCutoff(t *topology.Topology, req stream.Request, cutoff int64, first f
 		shard := t.Placement().Shard(key)
 		probe := CutoffProbe([]int{shard}, beforeLag)
 		probe.ShardCount = t.Shards
+		if req.AllowUnconfirmed {
+			probe.AllowUnconfirmed, probe.ShardWait = true, req.ShardWait
+		}
 		_, err = first(probe)
 		if _, isRefused := probe.PastCutoff(err); !isRefused {
 			return cmp.Or[error](err, fault.New(fault.BadRequest, "one shard's retention cutoff is %s, but others keep samples "+

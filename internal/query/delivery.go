@@ -50,6 +50,9 @@ type delivery struct {
 	outcome  error // io.EOF if the run ended whole
 	waitsFor string
 	progress progress
+	// isUnconfirmed has the shards that are read from one replica, and unannounced those that the client has yet to hear of.
+	isUnconfirmed map[int]bool
+	unannounced   []int
 }
 
 // deliver starts a run of req. Its memory covers the run's floor, the window and the handler's overhead.
@@ -123,6 +126,9 @@ func (d *delivery) isFull() bool {
 func (d *delivery) poll() (*flow.Buffer, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if len(d.unannounced) > 0 {
+		return d.announce(), nil
+	}
 	if len(d.frames) > 0 {
 		frame := d.frames[0]
 		d.frames = slices.Delete(d.frames, 0, 1)
@@ -137,7 +143,7 @@ func (d *delivery) poll() (*flow.Buffer, error) {
 func (d *delivery) done(frame *flow.Buffer) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.outcome == nil {
+	if d.outcome == nil && !isAnnouncement(frame) {
 		d.window.Consume(cap(frame.Bytes), false, time.Now())
 	}
 	if d.need > 0 { // that frame may need the whole window, so poll must grant this part too

@@ -38,7 +38,7 @@ func (g *gapMemory) add(frame []byte) error {
 		switch {
 		case err != nil:
 			return err
-		case record.Kind() == stream.Gap:
+		case record.Kind() == stream.Gap, record.Kind() == stream.Unconfirmed:
 			if err := g.account.Require(gapBytes + gapKeyCopies*max(g.lastKey, len(record.Key()))); err != nil {
 				return err
 			}

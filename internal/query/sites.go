@@ -26,6 +26,11 @@ func (e *Engine) sortByDistance(own string, nodes []*topology.Node) {
 	slices.SortStableFunc(nodes, func(a, b *topology.Node) int { return cmp.Compare(distance(a), distance(b)) })
 }
 
+func (e *Engine) isInSilentSite(node *topology.Node) bool {
+	site, _ := e.health.Site(node.Rack)
+	return site.IsSilent
+}
+
 // While the link to one site is cut, a server reaches only two replicas of each shard. If one of those fails too, the
 // third site still reaches a quorum. The server then takes a detour: it has a leaf of the third site read that one shard.
 // Its other shards stay in its own site. The tree's spares would get there too, but only after a wait on each tier.

@@ -22,8 +22,10 @@ type residueSource struct {
 	// shard is the query's own, of which the residue is a part.
 	shard int
 	// The Source is one of these until the split.
-	whole   *quorum.Reader
-	relayed *input
+	whole             *quorum.Reader
+	relayed           *input
+	survivor          *quorum.Survivor
+	allowsUnconfirmed bool
 	// isDetour says that relayed leads to another site, and not to another root.
 	isDetour bool
 	// hasTurned says that no data has come since the last turn to a relay. Further turns might then go on for ever.
@@ -31,7 +33,7 @@ type residueSource struct {
 }
 
 func (r *streamRun) openResidue(residue series.Residue, req stream.Request) stream.Source {
-	s := &residueSource{run: r, residue: residue, shard: req.Shards[0]}
+	s := &residueSource{run: r, residue: residue, shard: req.Shards[0], allowsUnconfirmed: req.AllowUnconfirmed && req.Tally == nil}
 	if r.relay != nil && s.mayRelay(req) {
 		s.openRelay(req)
 	} else {
@@ -49,6 +51,12 @@ func (s *residueSource) openReplicas(req stream.Request) {
 	if via := r.detourFor(residue.Remainder); via != "" {
 		s.openDetour(via, req)
 		return
+	}
+	if s.allowsUnconfirmed {
+		if survivor := r.quorums.OpenKnownSurvivor(residue, req); survivor != nil {
+			s.readSurvivor(survivor)
+			return
+		}
 	}
 	s.whole = r.quorums.Open(residue, req)
 	if s.Source = s.whole; req.Tally != nil {
@@ -75,7 +83,7 @@ func (s *residueSource) Next() (stream.Record, error) {
 	switch {
 	case err == nil:
 		s.hasTurned = s.hasTurned && record.Kind() == stream.Progress
-	case errors.Is(err, errCutLink):
+	case errors.Is(err, errCutLink), errors.Is(err, quorum.ErrQuorumIsBack):
 		s.openReplicas(s.leaveQuorum())
 		return s.Next()
 	case errors.Is(err, quorum.ErrSplit):
@@ -84,6 +92,10 @@ func (s *residueSource) Next() (stream.Record, error) {
 	case fault.Is(err, fault.ShardUnavailable):
 		if elsewhere, ok := errors.AsType[relayError](err); ok && !s.hasTurned && s.whole != nil && s.mayRelay(s.whole.Rest()) {
 			s.turnToRelay(elsewhere)
+			return s.Next()
+		}
+		if s.allowsUnconfirmed && s.whole != nil {
+			s.readSurvivor(s.run.quorums.OpenSurvivor(s.residue, s.leaveQuorum()))
 			return s.Next()
 		}
 		missing := *fault.From(err)
@@ -99,11 +111,14 @@ func (s *residueSource) divide() {
 	s.Source = s.run.openHalves(s.residue, s.leaveQuorum())
 }
 
-// leaveQuorum returns the request for what the quorum has not delivered.
+// leaveQuorum returns the request for what the shard's replicas have not delivered.
 func (s *residueSource) leaveQuorum() stream.Request {
+	if s.survivor != nil {
+		return s.leaveSurvivor()
+	}
 	s.whole.Close()
 	rest := s.whole.Rest()
-	rest.Shards, s.whole = []int{s.shard}, nil
+	rest.Shards, rest.AllowUnconfirmed, s.whole = []int{s.shard}, s.allowsUnconfirmed, nil
 	return rest
 }
 

@@ -15,8 +15,6 @@ import (
 	"kestrelgrid.example/sluice/internal/query/quorum"
 )
 
-var errLookupIsSlow = errors.New("the replica is slow")
-
 // awaitFrame gets the input's next frame, or its end. While the input is dry it holds up its
 // whole run, and awaitFrame does the I/O for the hedge.Machine that decides which nodes to ask.
 func (in *input) awaitFrame() error {
@@ -42,7 +40,7 @@ func (in *input) awaitFrame() error {
 	if err == nil {
 		return nil
 	}
-	if in.hangUp(); !in.deadline.IsZero() || errors.Is(err, quorum.ErrObsolete) || errors.Is(err, errCutLink) {
+	if in.hangUp(); in.role == quorum.Lookup || errors.Is(err, quorum.ErrObsolete) || errors.Is(err, errCutLink) {
 		return err
 	}
 	r.missedShard = true
@@ -55,7 +53,7 @@ func (in *input) awaitFrame() error {
 // wait ends with a frame or an error. isReturning says that the machine has begun the wait itself.
 func (in *input) wait(isReturning bool) error {
 	if in.isOverdue() { // many waits may each be too short for a tick
-		return errLookupIsSlow
+		return quorum.ErrOverdue
 	}
 	r, m, last := in.run, in.hedge, time.Now()
 	var err error
@@ -207,6 +205,9 @@ func (in *input) accept(a *attempt, frame transport.Frame) error {
 	if len(notes.Overrides.Shards) > 0 {
 		in.run.out.Overridden(notes.Overrides)
 	}
+	if len(notes.Unconfirmed) > 0 {
+		in.run.out.Unconfirmed(notes.Unconfirmed)
+	}
 	if in.ended {
 		in.hangUp()
 		return nil
@@ -226,7 +227,7 @@ func (in *input) isOverdue() bool { return !in.deadline.IsZero() && time.Now().A
 func (in *input) tick() error {
 	r, m := in.run, in.hedge
 	if in.isOverdue() {
-		return errLookupIsSlow
+		return quorum.ErrOverdue
 	}
 	if m.Route.Tier == 0 && in.role != quorum.Lookup && r.detourFor(m.Route.Shard) != "" {
 		return errCutLink

@@ -82,6 +82,7 @@ func (*reader) Need(int)                    {}
 func (*reader) WaitsFor(string)             {}
 func (*reader) Sparse(time.Duration)        {}
 func (*reader) Overridden(stream.Overrides) {}
+func (*reader) Unconfirmed([]int)           {}
 
 func (r *reader) Send(frame *flow.Buffer, _ time.Duration) {
 	for rest := frame.Bytes; len(rest) > 0; {

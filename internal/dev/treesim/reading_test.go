@@ -29,10 +29,11 @@ type point struct {
 
 // A reading is what a client got.
 type reading struct {
-	points    []point
-	gaps      map[int]series.Cursor
-	cursor    series.Cursor
-	overrides stream.OverrideSet
+	points      []point
+	gaps        map[int]series.Cursor
+	unconfirmed []int
+	cursor      series.Cursor
+	overrides   stream.OverrideSet
 	// longestPause is between frames, after the first.
 	longestPause time.Duration
 	paused       time.Duration // in all pauses of over 30 ms
@@ -41,6 +42,10 @@ type reading struct {
 }
 
 func (r *reading) add(record stream.Record) error {
+	if record.Kind() == stream.Unconfirmed {
+		r.unconfirmed = append(r.unconfirmed, record.Shard())
+		return nil
+	}
 	if record.Kind() == stream.Gap {
 		if _, again := r.gaps[record.Shard()]; again {
 			return fmt.Errorf("a second gap for shard %d", record.Shard())

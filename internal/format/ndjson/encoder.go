@@ -32,10 +32,11 @@ type Encoder struct {
 	decoded *byte // identifies the piece that samples came from
 	samples chunk.Samples
 
-	text  []byte
-	emit  func(text []byte) error
-	stale bool                  // the line has a staleness marker
-	gaps  []result.MissingShard // for the next line
+	text        []byte
+	emit        func(text []byte) error
+	stale       bool                  // the line has a staleness marker
+	gaps        []result.MissingShard // for the next line
+	unconfirmed []int                 // likewise
 }
 
 // NewEncoder returns an Encoder that passes its text to emit, which must not
@@ -46,6 +47,9 @@ func NewEncoder(buffer []byte, emit func(text []byte) error) *Encoder {
 
 // Announce has the next line name gaps. A line of their own would break readers that go on after the last line's series.
 func (e *Encoder) Announce(gaps []result.MissingShard) { e.gaps = gaps }
+
+// AnnounceUnconfirmed has the next line name unconfirmed shards.
+func (e *Encoder) AnnounceUnconfirmed(shards []int) { e.unconfirmed = shards }
 
 // HasLine reports whether Encode makes a line of batch.
 func HasLine(batch []byte) bool {
@@ -113,6 +117,9 @@ func (e *Encoder) line(key series.Key, run []byte) error {
 	if err := e.missingShards(); err != nil {
 		return err
 	}
+	if err := e.unconfirmedShards(); err != nil {
+		return err
+	}
 	e.text = append(e.text, "}\n"...)
 	return nil
 }
@@ -128,6 +135,20 @@ func (e *Encoder) missingShards() error {
 	}
 	if len(e.gaps) > 0 {
 		e.text, e.gaps = append(e.text, ']'), nil
+	}
+	return nil
+}
+
+func (e *Encoder) unconfirmedShards() error {
+	opening := `,"unconfirmed_shards":[`
+	for _, shard := range e.unconfirmed {
+		if err := e.makeRoom(strideBytes); err != nil {
+			return err
+		}
+		e.text, opening = strconv.AppendInt(append(e.text, opening...), int64(shard), 10), ","
+	}
+	if len(e.unconfirmed) > 0 {
+		e.text, e.unconfirmed = append(e.text, ']'), nil
 	}
 	return nil
 }

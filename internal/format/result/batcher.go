@@ -58,8 +58,8 @@ type Batcher struct {
 	err     error      // what ended the frames
 }
 
-// Next returns the next batch, in dst's memory if that suffices. It holds Piece
-// and Gap records. A failure is reported after the runs that were finished before it.
+// Next returns the next batch, in dst's memory if that suffices. It holds Piece,
+// Gap and Unconfirmed records. A failure is reported after the runs that were finished before it.
 // ErrStalled comes together with those runs, of which there may be none.
 func (b *Batcher) Next(ctx context.Context, dst []byte, size Size) ([]byte, error) {
 	out := Batch{records: dst}
@@ -137,7 +137,7 @@ func (b *Batcher) take(ctx context.Context, out *Batch) error {
 	}
 	b.read += len(record)
 	switch record.Kind() {
-	case stream.Gap:
+	case stream.Gap, stream.Unconfirmed:
 		out.records = append(out.records, record...)
 		return nil
 	case stream.Piece:

@@ -18,15 +18,16 @@ import (
 type Span struct {
 	first series.Cursor
 	// The first series moves from tally to here when a second one begins.
-	headCount int64
-	headSum   uint64
-	tally     series.Tally
-	lastTime  int64
-	oldest    int64
-	nanSum    uint64
-	written   stream.Tally
-	generated int64
-	missing   []MissingShard
+	headCount   int64
+	headSum     uint64
+	tally       series.Tally
+	lastTime    int64
+	oldest      int64
+	nanSum      uint64
+	written     stream.Tally
+	generated   int64
+	missing     []MissingShard
+	unconfirmed []int
 }
 
 // Reset empties s and keeps its memory.
@@ -55,6 +56,8 @@ func (s *Span) AddRecords(records []byte) error {
 			}
 		case stream.Gap:
 			s.missing = withGap(s.missing, record.Shard(), later(s.last(), record.Position()))
+		case stream.Unconfirmed:
+			s.unconfirmed = append(s.unconfirmed, record.Shard())
 		case stream.Progress:
 		default:
 			return Misplaced(record)

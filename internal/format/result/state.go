@@ -18,6 +18,8 @@ type State struct {
 	Tally    series.Tally
 	// Missing holds each shard's earliest gap.
 	Missing []MissingShard
+	// Unconfirmed is the Trailer's. A change makes a new list.
+	Unconfirmed []int `json:",omitempty"`
 	// NaNSum covers the bits of NaNs, and so staleness markers, which the checksum takes all alike.
 	NaNSum uint64 `json:",omitempty"`
 	// Written tallies the samples that are not Generated. Both fall short if fd531f7c has had a hand in the State.
@@ -63,6 +65,9 @@ func (s *State) Append(span *Span) error {
 		// reports it began later and has had nothing from the shard.
 		s.Missing = withGap(s.Missing, gap.Shard, later(s.Position, gap.After))
 	}
+	if len(span.unconfirmed) > 0 {
+		s.Unconfirmed = stream.UnionOfShards(s.Unconfirmed, span.unconfirmed)
+	}
 	if span.first.IsZero() {
 		return nil
 	}
@@ -81,7 +86,9 @@ func (s *State) Append(span *Span) error {
 }
 
 // Trailer returns the trailer of a result that ends here.
-func (s *State) Trailer() Trailer { return Trailer{Totals: s.Tally.Totals(), Missing: s.Missing} }
+func (s *State) Trailer() Trailer {
+	return Trailer{Totals: s.Tally.Totals(), Missing: s.Missing, Unconfirmed: s.Unconfirmed}
+}
 
 // MissingShards lists the shards that have a gap.
 func (s *State) MissingShards() (shards []int) {

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // A Trailer ends every result that did not fail.
@@ -19,6 +20,9 @@ type Trailer struct {
 	// Missing lists the shards that are not whole, in rising order. In a result that was
 	// fetched as several ranges of keys, a shard is listed once for each stretch that lacks it.
 	Missing []MissingShard
+	// Unconfirmed lists the shards that were read from one replica for want of a quorum, in rising order.
+	// Their samples may lack later writes, and may have been deleted or replaced since.
+	Unconfirmed []int
 	// Warnings says why a whole result may not be what its user meant. Only a server's response has any.
 	Warnings []string
 	// NaNSum is a State's. Only the answer to a request for nothing but the trailer has it.
@@ -46,8 +50,8 @@ func Counted(gaps []MissingShard, shardCount int) []MissingShard {
 	return gaps
 }
 
-// Partial reports whether any shard is missing.
-func (t Trailer) Partial() bool { return len(t.Missing) > 0 }
+// Partial reports whether any shard is missing or unconfirmed.
+func (t Trailer) Partial() bool { return len(t.Missing)+len(t.Unconfirmed) > 0 }
 
 // Status returns "complete" or "partial".
 func (t Trailer) Status() string {
@@ -74,6 +78,7 @@ func (t Trailer) Through(last series.Key) Trailer {
 // series between them are in the result.
 func (t *Trailer) Join(next Trailer) {
 	t.Totals.Join(next.Totals)
+	t.Unconfirmed = stream.UnionOfShards(t.Unconfirmed, next.Unconfirmed)
 	gaps := slices.Concat(t.Missing, next.Missing)
 	slices.SortStableFunc(gaps, func(a, b MissingShard) int { return cmp.Compare(a.Shard, b.Shard) })
 	t.Missing = nil
@@ -138,21 +143,22 @@ func ParseEnding(text []byte) (Trailer, error) {
 }
 
 type trailerJSON struct {
-	Status   string         `json:"status"`
-	Series   int64          `json:"series"`
-	Samples  int64          `json:"samples"`
-	Checksum string         `json:"checksum"`
-	Missing  []MissingShard `json:"missing_shards"`
-	Warnings []string       `json:"warnings,omitempty"`
-	NaNSum   uint64         `json:"nan_sum,omitempty,string"`
-	Computed string         `json:"computed,omitempty"`
+	Status      string         `json:"status"`
+	Series      int64          `json:"series"`
+	Samples     int64          `json:"samples"`
+	Checksum    string         `json:"checksum"`
+	Missing     []MissingShard `json:"missing_shards"`
+	Unconfirmed []int          `json:"unconfirmed_shards,omitempty"`
+	Warnings    []string       `json:"warnings,omitempty"`
+	NaNSum      uint64         `json:"nan_sum,omitempty,string"`
+	Computed    string         `json:"computed,omitempty"`
 }
 
 // MarshalJSON writes the public form of a trailer.
 func (t Trailer) MarshalJSON() ([]byte, error) {
 	missing := append([]MissingShard{}, t.Missing...) // [] and not null
 	checksum := fmt.Sprintf("%016x", t.Checksum)
-	return json.Marshal(trailerJSON{t.Status(), t.Series, t.Samples, checksum, missing, t.Warnings, t.NaNSum, t.Computed})
+	return json.Marshal(trailerJSON{t.Status(), t.Series, t.Samples, checksum, missing, t.Unconfirmed, t.Warnings, t.NaNSum, t.Computed})
 }
 
 // UnmarshalJSON reads what MarshalJSON writes.
@@ -165,10 +171,10 @@ func (t *Trailer) UnmarshalJSON(data []byte) error {
 	if err != nil {
 		return fmt.Errorf("the checksum %.40q is not 16 hex digits", j.Checksum)
 	}
-	*t = Trailer{Totals: series.Totals{Series: j.Series, Samples: j.Samples, Checksum: checksum}, Warnings: j.Warnings}
+	*t = Trailer{Totals: series.Totals{Series: j.Series, Samples: j.Samples, Checksum: checksum}, Unconfirmed: j.Unconfirmed, Warnings: j.Warnings}
 	t.Missing, t.NaNSum, t.Computed = append(t.Missing, j.Missing...), j.NaNSum, j.Computed
 	if j.Status != t.Status() {
-		return fmt.Errorf("the status is %.40q, but %d shards are missing", j.Status, len(t.Missing))
+		return fmt.Errorf("the status is %.40q, but %d shards are missing and %d unconfirmed", j.Status, len(t.Missing), len(t.Unconfirmed))
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ const (
 // A keySample keeps every stride-th key of a sorted stream, and doubles the
 // stride whenever they take more than sampleBytes.
 type keySample struct {
+	isUnconfirmed       bool
 	keys                []series.Key
 	seen, stride, bytes int
 	gaps                int // shards that were missing

@@ -50,6 +50,9 @@ func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request, form *param
 	if err := cmp.Or(err, form.RefuseUnread()); err != nil {
 		return err
 	}
+	if form.Get("allow_partial") == "false" { // beside allow_unconfirmed, so that a failure names the shards that give no answer at all
+		req.AllowPartial = false
+	}
 	reads := readsOf(req, plan)
 	ctx, who := r.Context(), query.Client{Address: r.RemoteAddr, Purpose: "retention"}
 	return AnswerJSON(w, r, func() (_ any, err error) {

@@ -122,7 +122,7 @@ func (s surveyor) survey(ctx context.Context, req stream.Query, parts int, by re
 			}
 			return result.Survey{
 				Cluster: cluster.Cluster, Shards: req.Shards, ShardCount: cluster.GrownTo(), SeriesOnShards: found, Borders: sample.borders(parts),
-				Exact: exact && !looksBack && sample.gaps == 0, Series: total, Separable: !s.combines,
+				Exact: exact && !looksBack && sample.gaps == 0 && !sample.isUnconfirmed, Series: total, Separable: !s.combines,
 			}, nil
 		}
 		// The sample grows first by thinning less, which costs no further scans, and only then by more shards.
@@ -174,6 +174,8 @@ func (s surveyor) sampleKeys(ctx context.Context, req stream.Query) (*keySample,
 			}
 		case stream.Gap:
 			sample.gaps++
+		case stream.Unconfirmed:
+			sample.isUnconfirmed = true
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,14 +52,15 @@ const (
 type textExport struct {
 	*export
 
-	mu        sync.Mutex
-	batcher   result.Batcher
-	line      ordered.Line
-	longLines *flow.Reservation     // beyond lineBytes
-	longest   int64                 // the part of longLines that the longest line so far has needed
-	refuseAt  time.Time             // the end of firstLineWait, once it has begun
-	end       error                 // what ended the batches
-	announced []result.MissingShard // the gaps that a line has named
+	mu                   sync.Mutex
+	batcher              result.Batcher
+	line                 ordered.Line
+	longLines            *flow.Reservation     // beyond lineBytes
+	longest              int64                 // the part of longLines that the longest line so far has needed
+	refuseAt             time.Time             // the end of firstLineWait, once it has begun
+	end                  error                 // what ended the batches
+	announced            []result.MissingShard // the gaps that a line has named
+	announcedUnconfirmed []int
 
 	// midLine belongs to whoever has the turn. It says that a line is only partly sent.
 	midLine bool
@@ -230,12 +232,17 @@ func (f *formatter) take() bool {
 	return f.end == nil
 }
 
-// announceGaps names each gap no later than on the first line that it affects. The trailer
+// announceGaps names each gap, and each unconfirmed shard, no later than on the first line that it affects. The trailer
 // would come too late for a client whose response breaks, and who then asks for the rest.
 func (f *formatter) announceGaps() {
 	if news := f.state.GapsSince(f.announced); len(news) > 0 && ndjson.HasLine(f.batch) {
 		f.encoder.Announce(f.counted(news))
 		f.announced = f.state.Missing
+	}
+	if all := f.state.Unconfirmed; len(all) > len(f.announcedUnconfirmed) && ndjson.HasLine(f.batch) {
+		isKnown := func(shard int) bool { return slices.Contains(f.announcedUnconfirmed, shard) }
+		f.encoder.AnnounceUnconfirmed(slices.DeleteFunc(slices.Clone(all), isKnown))
+		f.announcedUnconfirmed = all
 	}
 }
 

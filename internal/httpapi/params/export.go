@@ -36,7 +36,7 @@ func (f *Form) ExportPlan(holder *topology.Holder, shardCount string) (req strea
 	}
 	req.ShardCount = cluster.Shards
 	for _, read := range []func(*stream.Query) error{
-		f.ReadRange, f.readStep, f.readCutoff, f.ReadLookback, f.readKeyRange, f.readThin, f.readMissingShards,
+		f.ReadRange, f.readStep, f.readCutoff, f.ReadLookback, f.readKeyRange, f.readThin, f.ReadMissingShards,
 	} {
 		if err := read(&req); err != nil {
 			return req, nil, err
@@ -241,19 +241,34 @@ func (f *Form) readThin(req *stream.Query) error {
 	return nil
 }
 
-// readMissingShards reads what is to happen when a shard has no quorum.
-func (f *Form) readMissingShards(req *stream.Query) (err error) {
-	if text := f.Get("allow_partial"); text != "" {
-		if req.AllowPartial, err = strconv.ParseBool(text); err != nil {
-			return badRequest("allow_partial is %.64q, and not true or false", text)
-		}
+// ReadMissingShards reads what is to happen when a shard has no quorum.
+func (f *Form) ReadMissingShards(req *stream.Query) (err error) {
+	if req.AllowUnconfirmed, err = f.flag("allow_unconfirmed"); err != nil {
+		return err
 	}
+	if req.AllowPartial, err = f.flag("allow_partial"); err != nil {
+		return err
+	}
+	req.AllowPartial = req.AllowPartial || req.AllowUnconfirmed
 	return f.ReadShardWait(req)
+}
+
+// flag returns a parameter that is true or false, and false if it is absent.
+func (f *Form) flag(name string) (bool, error) {
+	isSet, err := strconv.ParseBool(cmp.Or(f.Get(name), "false"))
+	if err != nil {
+		return false, badRequest("%s is %.64q, and not true or false", name, f.Get(name))
+	}
+	return isSet, nil
 }
 
 // ReadShardWait reads shard_wait into req.
 func (f *Form) ReadShardWait(req *stream.Query) (err error) {
-	req.ShardWait, err = f.Duration("shard_wait", stream.DefaultShardWait)
+	usual := stream.DefaultShardWait
+	if req.AllowUnconfirmed {
+		usual = stream.UnconfirmedShardWait
+	}
+	req.ShardWait, err = f.Duration("shard_wait", usual)
 	if req.ShardWait > MaxShardWait {
 		return badRequest("shard_wait is %v; the limit is %v", req.ShardWait, MaxShardWait)
 	}

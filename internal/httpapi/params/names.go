@@ -51,7 +51,7 @@ func (f *Form) RefuseUnread() error { return f.refuse(func(string) bool { return
 // misplaceable names mean something to some endpoint, or as a flag of the command line.
 var misplaceable = []string{
 	"match[]", "query", "time", "start", "end", "step", "agg", "lookback_delta", "tz", "timeout", "limit",
-	"format", "native_version", "allow_partial", "shard_wait", "shards", "skip_shards", "after", "after_time", "through",
+	"format", "native_version", "allow_partial", "allow_unconfirmed", "shard_wait", "shards", "skip_shards", "after", "after_time", "through",
 	"continues", "cluster", "thin", "tz_rules", "tz_digest", "cutoff", "match", "lookback", "day", "dry_run",
 }
 

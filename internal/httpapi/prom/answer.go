@@ -41,6 +41,7 @@ type answer struct {
 	plan      *promql.Plan // nil until the query has compiled
 	shape     parser.ValueType
 	overrides stream.OverrideSet
+	coverage  coverage
 
 	decoder   chunk.Decoder
 	buffer    *flow.Buffer // holds text, unless that has outgrown it
@@ -83,13 +84,18 @@ func (a *answer) close() {
 	}
 }
 
+// begin forgets what an earlier run of the query has made, none of which may have been sent.
 func (a *answer) begin(req stream.Query, plan *promql.Plan) {
 	a.req, a.plan, a.shape = req, plan, plan.Type
 	if a.isRange {
 		a.shape = parser.ValueTypeMatrix
 	}
-	a.buffer = flow.NewBuffer(2 * minHeldBytes) // growing from nothing made two thirds of a small query's garbage
-	a.text = a.buffer.Bytes
+	if a.buffer == nil {
+		a.buffer = flow.NewBuffer(2 * minHeldBytes) // growing from nothing made two thirds of a small query's garbage
+	}
+	a.text, a.key, a.count, a.unsorted, a.keep = a.buffer.Bytes, nil, 0, nil, nil
+	a.sorting.Release()
+	a.sorting = a.ledger.Empty(flow.Overdraft)
 	a.text = append(a.text, `{"data":{"resultType":"`+a.shape+`","result":[`...)
 	if a.shape == parser.ValueTypeString {
 		quoted, _ := json.Marshal(plan.Text) // a string always marshals
@@ -101,6 +107,8 @@ func (a *answer) copy(result *results.Result) error {
 	for record, err := range result.Records() {
 		if err == nil && record.Kind() == stream.Piece {
 			err = a.add(record)
+		} else if err == nil {
+			a.coverage.note(record)
 		}
 		if err != nil || a.truncated {
 			return err

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -40,12 +41,17 @@ func (s *server) listing(endpoint string, content stream.Content) http.HandlerFu
 
 		outcome := outcomeOf(err, l.truncated)
 		outcome.Warnings = result.WithOverrides(outcome.Warnings, l.overrides.All())
+		if err == nil {
+			outcome.Warnings = append(outcome.Warnings, l.coverage.report(w, l.out.HasBegun())...)
+		}
 		ending, _ := json.Marshal(outcome) // it holds only text and numbers
 		switch {
-		case l.out.HasBegun():
-			l.out.End(append([]byte("],"), ending[1:]...), err != nil)
-		case err == nil:
+		case err == nil && l.text == nil:
 			l.out.End(append([]byte(listOpening+"],"), ending[1:]...), false)
+		case err == nil:
+			l.out.End(slices.Concat(l.text, []byte("],"), ending[1:]), false)
+		case l.out.HasBegun():
+			l.out.End(append([]byte("],"), ending[1:]...), true)
 		default:
 			w.WriteHeader(respond.PrometheusStatus(err))
 			_, _ = w.Write(ending) // fails only if the client is gone
@@ -72,25 +78,27 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 	if l.limit, err = limitOf(form); err != nil {
 		return err
 	}
-	if err := form.RefuseMisplaced(); err != nil || req.Start > req.End {
+	if err := cmp.Or(l.coverage.read(form, &req), form.RefuseMisplaced()); err != nil || req.Start > req.End {
 		return err
 	}
 	if err := s.cancelled.Check(r.Header.Get(result.ContinuesHeader)); err != nil {
 		return err
 	}
 	who := query.Client{Address: r.RemoteAddr, Purpose: "listing", Overhead: listBytes + form.Bytes(), Overrides: &l.overrides}
-	source, err := s.open(ctx, req, who)
-	if err != nil {
+	return s.withoutMissing(ctx, &l.coverage, l.out, req, func(req stream.Query) error {
+		source, err := s.open(ctx, req, who)
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		defer l.out.Interrupt(source.Context())()
+		w.Header().Set(result.QueryHeader, source.ID())
+		form.Release()
+		if err = l.copy(ctx, source); err != nil && ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
 		return err
-	}
-	defer source.Close()
-	defer l.out.Interrupt(source.Context())()
-	w.Header().Set(result.QueryHeader, source.ID())
-	form.Release()
-	if err = l.copy(ctx, source); err != nil && ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
+	})
 }
 
 func (s *server) listRequest(form *params.Form, content stream.Content, label string) (req stream.Query, err error) {
@@ -173,16 +181,19 @@ type list struct {
 	count     int
 	truncated bool
 	overrides stream.OverrideSet
+	coverage  coverage
 }
 
 func (l *list) copy(ctx context.Context, source backend.Source) error {
 	buffer := flow.NewBuffer(listBytes)
 	defer buffer.Release()
-	l.text = buffer.Bytes
+	l.text, l.count = buffer.Bytes, 0
 	l.text = append(l.text, listOpening...)
 	for record, err := range backend.Records(ctx, source) {
 		if err == nil && record.Kind() == stream.Name {
 			err = l.add(record.Key())
+		} else if err == nil {
+			l.coverage.note(record)
 		}
 		if err != nil {
 			return err
@@ -191,7 +202,8 @@ func (l *list) copy(ctx context.Context, source backend.Source) error {
 			break
 		}
 	}
-	return l.flush()
+	l.text = slices.Clone(l.text) // it is sent with the ending, so that a short list has its shards in the header
+	return nil
 }
 
 func (l *list) add(name series.Key) error {

@@ -35,6 +35,7 @@ func (s *server) query(endpoint string, isRange bool) http.HandlerFunc {
 		case err == nil:
 			warnings, infos := answer.plan.Notes().AsStrings(answer.req.PromQL, 0, 0)
 			warnings, ending.SparseSeconds = append(warnings, answer.plan.ExportWarnings()...), answer.plan.SparseInterval().Seconds()
+			warnings = append(warnings, answer.coverage.report(w, answer.out.HasBegun())...)
 			ending.Warnings, ending.Infos = result.WithOverrides(append(ending.Warnings, warnings...), answer.overrides.All()), infos
 		}
 		s.outcomes.Record(w, r, endpoint, status, err)
@@ -61,7 +62,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 		return err
 	}
 	defer cancel()
-	if err := form.RefuseMisplaced(); err != nil {
+	if err := cmp.Or(answer.coverage.read(form, &req), form.RefuseMisplaced()); err != nil {
 		return err
 	}
 	req.Lookback = cmp.Or(req.Lookback, s.topology.Snapshot().Lookback.Milliseconds())
@@ -69,26 +70,33 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	if err != nil {
 		return err
 	}
-	answer.begin(req, plan)
 	who := query.Client{Address: r.RemoteAddr, Purpose: "query", Overhead: answer.bytes() + form.Bytes(), Plan: plan, IsImpatient: true}
 	who.Overrides = &answer.overrides
-	source, err := s.results.Open(ctx, req, who, form.Plan)
-	if err != nil {
+	return s.withoutMissing(ctx, &answer.coverage, answer.out, req, func(req stream.Query) (err error) {
+		if answer.plan != nil { // a plan is for one run
+			if who.Plan, err = form.Plan(&req); err != nil {
+				return err
+			}
+		}
+		answer.begin(req, who.Plan)
+		source, err := s.results.Open(ctx, req, who, form.Plan)
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		defer answer.out.Interrupt(source.Context())()
+		if form.Release(); answer.recall(source, s.answers) {
+			return nil
+		}
+		if err = answer.copy(source); err != nil && ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
 		return err
-	}
-	defer source.Close()
-	defer answer.out.Interrupt(source.Context())()
-	if form.Release(); answer.recall(source, s.answers) {
-		return nil
-	}
-	if err = answer.copy(source); err != nil && ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
+	})
 }
 
 func queryRequest(form *params.Form, isRange bool) (req stream.Query, err error) {
-	req = stream.Query{PromQL: form.Get("query"), SkipExpired: true, CheckLookback: true, Request: stream.Request{ShardWait: stream.DefaultShardWait}}
+	req = stream.Query{PromQL: form.Get("query"), SkipExpired: true, CheckLookback: true}
 	if req.PromQL == "" {
 		return req, fault.New(fault.BadRequest, "query is missing: give a PromQL expression")
 	}

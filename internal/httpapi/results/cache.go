@@ -69,9 +69,12 @@ type Compiler func(*stream.Query) (*promql.Plan, error)
 // Open starts a query of Prometheus's API, whose plan is who.Plan. The caller closes the result.
 func (c *Cache) Open(ctx context.Context, req stream.Query, who query.Client, compile Compiler) (*Result, error) {
 	r := &Result{cache: c, ctx: ctx, question: question{req, who, compile}}
-	err := r.lookUp()
+	var err error
+	if req.Shards == nil && !req.AllowUnconfirmed { // only a result that is sure to be whole is remembered
+		err = r.lookUp()
+	}
 	// After any other failure, the query itself either gets by, or gives the better error.
-	if !fault.Is(err, fault.MemoryBudget) && !fault.Is(err, fault.Cancelled) {
+	if !fault.Is(err, fault.MemoryBudget) && !fault.Is(err, fault.Cancelled) && (!req.IsRetried || !fault.Is(err, fault.ShardUnavailable)) {
 		err = r.openRest()
 	}
 	if err != nil {

@@ -31,6 +31,8 @@ type Outlet interface {
 	Sparse(interval time.Duration)
 	// Overridden names shards on which the stream may lack what was saved.
 	Overridden(stream.Overrides)
+	// Unconfirmed names shards whose later records no second replica confirms.
+	Unconfirmed(shards []int)
 }
 
 // WaitsForArchive is what a storage node tells its Outlet, in the place of a node's name, while it waits for the bucket.

@@ -25,6 +25,7 @@ func (*counter) Need(int)                    {}
 func (*counter) WaitsFor(string)             {}
 func (*counter) Sparse(time.Duration)        {}
 func (*counter) Overridden(stream.Overrides) {}
+func (*counter) Unconfirmed([]int)           {}
 
 func (c *counter) Send(frame *flow.Buffer, _ time.Duration) {
 	c.frames++

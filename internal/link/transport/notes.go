@@ -13,8 +13,9 @@ import (
 // Each has all that those before it had.
 type Notes struct {
 	// Sparse is the longest interval that was given to Outbound.Sparse, rounded up to seconds.
-	Sparse    time.Duration    `json:"sparse_ns,omitempty"`
-	Overrides stream.Overrides `json:"overrides,omitzero"`
+	Sparse      time.Duration    `json:"sparse_ns,omitempty"`
+	Overrides   stream.Overrides `json:"overrides,omitzero"`
+	Unconfirmed []int            `json:"unconfirmed,omitempty"`
 }
 
 // Sparse reports the interval of a series that a query's look-back is too short for. Any goroutine may call it.
@@ -28,10 +29,13 @@ func (out *Outbound) Sparse(interval time.Duration) {
 // Overridden reports shards on which the stream may lack what was saved.
 func (out *Outbound) Overridden(more stream.Overrides) { out.overrides.Add(more) }
 
+// Unconfirmed reports shards whose later records no second replica confirms.
+func (out *Outbound) Unconfirmed(shards []int) { out.unconfirmed.Add(shards) }
+
 // sendNotes sends them if they have grown.
 func (out *Outbound) sendNotes() {
-	notes, sent := Notes{time.Duration(out.sparse.Load()) * time.Second, out.overrides.All()}, out.sentNotes
-	if notes.Sparse == sent.Sparse &&
+	notes, sent := Notes{time.Duration(out.sparse.Load()) * time.Second, out.overrides.All(), out.unconfirmed.All()}, out.sentNotes
+	if notes.Sparse == sent.Sparse && len(notes.Unconfirmed) == len(sent.Unconfirmed) &&
 		notes.Overrides.Last == sent.Overrides.Last && len(notes.Overrides.Shards) == len(sent.Overrides.Shards) {
 		return
 	}

@@ -26,18 +26,19 @@ func (n *Network) HandleStreams(h StreamHandler) {
 
 // An Outbound is the sending end of a stream. Only its handler uses it.
 type Outbound struct {
-	link      *link
-	id        uint64
-	credit    *flow.Credit
-	cancel    context.CancelCauseFunc
-	frames    uint32
-	packs     bool
-	isEnding  bool
-	waitsFor  atomic.Value // a string
-	work      atomic.Uint32
-	sparse    atomic.Uint32 // seconds
-	overrides stream.OverrideSet
-	sentNotes Notes
+	link        *link
+	id          uint64
+	credit      *flow.Credit
+	cancel      context.CancelCauseFunc
+	frames      uint32
+	packs       bool
+	isEnding    bool
+	waitsFor    atomic.Value // a string
+	work        atomic.Uint32
+	sparse      atomic.Uint32 // seconds
+	overrides   stream.OverrideSet
+	unconfirmed stream.ShardSet
+	sentNotes   Notes
 }
 
 // Receiver returns the node that has asked for the stream.

@@ -18,9 +18,7 @@ const Undated = math.MaxInt64
 
 // With returns the union of o and other, and changes neither.
 func (o Overrides) With(other Overrides) Overrides {
-	shards := slices.Concat(o.Shards, other.Shards)
-	slices.Sort(shards)
-	return Overrides{slices.Compact(shards), max(o.Last, other.Last)}
+	return Overrides{UnionOfShards(o.Shards, other.Shards), max(o.Last, other.Last)}
 }
 
 // An OverrideSet gathers Overrides from any goroutine.
@@ -44,4 +42,29 @@ func (s *OverrideSet) All() Overrides {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.all
+}
+
+// A ShardSet gathers shards from any goroutine.
+type ShardSet struct {
+	mu  sync.Mutex
+	all []int
+}
+
+// Add puts some shards into the set.
+func (s *ShardSet) Add(shards []int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.all = UnionOfShards(s.all, shards)
+}
+
+// All returns the shards so far, in rising order. Later calls of Add do not change the list.
+func (s *ShardSet) All() []int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.all
+}
+
+// UnionOfShards returns the shards of both lists, in rising order, and changes neither.
+func UnionOfShards(a, b []int) []int {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }

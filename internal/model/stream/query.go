@@ -31,6 +31,9 @@ type Query struct {
 	// takes several queries gives all of them the same one.
 	Cutoff *int64
 
+	// IsRetried says that the caller asks again without any shard that has no quorum, and so wants to hear of one soon.
+	IsRetried bool
+
 	// EveryShard reads all of Shards, and not only those on which the Selectors can find a series.
 	EveryShard bool
 }

@@ -39,6 +39,9 @@ const (
 	// Blocks stands for a run of Digest records, and has the position of the last. Its count is that of the digests.
 	// Only a witness sends one, if Request.BlocksAfter allows it, and it goes no further than the leaf.
 	Blocks
+	// Unconfirmed says that a shard's records from here on may come from a single replica. It has no position.
+	// Only a root makes one, for a client that has asked with AllowUnconfirmed.
+	Unconfirmed
 )
 
 // A Record is one element of a stream, in the form that it has on the wire, so
@@ -97,6 +100,11 @@ func AppendGap(dst []byte, shard int, after series.Cursor) Record {
 	return appendRecord(dst, Gap, after.Key, instant(after.Time), le.AppendUint32(nil, uint32(shard)))
 }
 
+// AppendUnconfirmed appends an Unconfirmed record to dst.
+func AppendUnconfirmed(dst []byte, shard int) Record {
+	return appendRecord(dst, Unconfirmed, nil, chunk.Summary{}, le.AppendUint32(nil, uint32(shard)))
+}
+
 // AppendEdit appends an Edit record to dst, given the edit's index in the shard's log.
 func AppendEdit(dst []byte, index uint64) Record {
 	return appendRecord(dst, Edit, nil, chunk.Summary{Sum: index}, nil)
@@ -153,7 +161,7 @@ func Cut(records []byte) (first Record, rest []byte, err error) {
 
 func isWellFormed(kind Kind, bodyBytes int) bool {
 	switch kind {
-	case Gap:
+	case Gap, Unconfirmed:
 		return bodyBytes == 4
 	case Blocks:
 		return bodyBytes > 0 && bodyBytes%blockBytes == 0
@@ -226,7 +234,7 @@ func (r Record) check(got chunk.Summary, err error) error {
 	return nil
 }
 
-// Shard returns the shard that a Gap names.
+// Shard returns the shard that a Gap or an Unconfirmed record names.
 func (r Record) Shard() int { return int(le.Uint32(r[r.keyEnd():])) }
 
 // EditIndex returns the index that an Edit names.

@@ -86,6 +86,10 @@ type Request struct {
 	// Only a leaf sets it. It only advises, so the leaf leaves it out for a node of release 94bc2de8, which would refuse it.
 	BlocksAfter int `cbor:"90,keyasint,omitzero"`
 
+	// AllowUnconfirmed lets a leaf read a shard that has no quorum from one replica.
+	// It has a replica answer with what it knows to be committed, even if that may not be all.
+	AllowUnconfirmed bool `cbor:"100,keyasint,omitzero"`
+
 	// The query tiers handle the fields below. Storage never sees them set.
 
 	// Shards lists the shards to read, in rising order. Nil means all.
@@ -116,6 +120,9 @@ func (r *Request) DropShard(shard int) {
 
 // DefaultShardWait is the ShardWait of a client that names none.
 const DefaultShardWait = 15 * time.Second
+
+// UnconfirmedShardWait replaces DefaultShardWait beside AllowUnconfirmed. Such a client wants an answer during an outage.
+const UnconfirmedShardWait = 3 * time.Second
 
 // A Source yields a stream's records in order. It holds a bounded amount of
 // memory, and can be dropped and opened again after any record's Position.

@@ -17,7 +17,7 @@ type Standing struct {
 	Joined [topology.Replicas]uint64
 	// Applied is the index of the last entry that the stream is sure to show.
 	Applied uint64
-	// IsBehind says that it has yet to commit the entry in Request.Confirmed.
+	// IsBehind says that it has yet to commit the entry in Request.Confirmed, or answers only for Request.AllowUnconfirmed.
 	IsBehind bool
 	// Incarnations has the replica's own in its seat. For a peer it has the one that last answered at that peer's address, or 0.
 	Incarnations [topology.Replicas]uint64

@@ -23,6 +23,8 @@
 //   - Of two values for one time, either passes if a replacement is under way. Otherwise only the value that two
 //     replicas hold does (conflict.go).
 //
+// A client may waive all that for a shard that has no quorum. A Survivor then reads one replica (survivor.go).
+//
 // The package chooses no nodes and does no I/O itself. The query server lends it a Run, which opens each Input and
 // moves it to another replica when one fails. The tests are the simulation in dev/treesim.
 package quorum

@@ -24,7 +24,9 @@ type Server struct {
 
 	// standings maps each shard to its *stream.Standing as of the server's last read of it. A wrong one only costs a frame.
 	standings sync.Map
-	fetches   atomic.Int64
+	// outages maps a residue to the outage that the server has last found.
+	outages sync.Map
+	fetches atomic.Int64
 }
 
 // Fetches counts the series that were read from a witness because two replicas differed.

@@ -34,7 +34,7 @@ type Input interface {
 	Avoid(Input)
 	// RequireEdit sets the MinEdit of the streams that the input opens from now on.
 	RequireEdit(edit uint64)
-	// SetDeadline makes a peek fail if it still waits then.
+	// SetDeadline makes a peek fail with ErrOverdue if it still waits then. The zero time sets none.
 	SetDeadline(time.Time)
 	// Close discards whatever has not been consumed. It may be called again.
 	Close()
@@ -56,6 +56,9 @@ type InputSpec struct {
 // ErrObsolete ends the wait of an input whose route has changed.
 var ErrObsolete = errors.New("a seat has gone to another node")
 
+// ErrOverdue ends the wait of an input whose deadline has passed.
+var ErrOverdue = errors.New("the replica is slow")
+
 // A Role is what an input is read for.
 type Role int
 
@@ -64,7 +67,7 @@ const (
 	Data    Role = iota // it supplies the records: a shard's first replica, or a subtree
 	Witness             // it confirms that replica
 	Fetch               // it does so for one series, with its samples
-	Lookup              // it decides where those two differ
+	Lookup              // it reads one given replica: to decide where those two differ, or as a Survivor
 )
 
 // closeInputs closes those of the inputs that are not nil.

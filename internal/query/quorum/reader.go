@@ -59,8 +59,7 @@ var noStanding = new(stream.Standing)
 
 // Open begins to read the series of a residue, which must lie on one shard.
 func (g *Group) Open(residue series.Residue, req stream.Request) *Reader {
-	req.Shards, req.ShardCount, req.AllowPartial, req.ShardWait = nil, 0, false, 0
-	req.Modulus = g.QueryTopology.ModulusOf(residue)
+	req = g.ofReplica(residue, req)
 	expected := noStanding
 	if last, ok := g.Server.standings.Load(residue.Remainder); ok {
 		expected = last.(*stream.Standing)
@@ -70,6 +69,13 @@ func (g *Group) Open(residue series.Residue, req stream.Request) *Reader {
 	q.takeRoute()
 	q.openInputs()
 	return q
+}
+
+// ofReplica returns a request as it is sent to a shard's replicas.
+func (g *Group) ofReplica(residue series.Residue, req stream.Request) stream.Request {
+	req.Shards, req.ShardCount, req.AllowPartial, req.AllowUnconfirmed, req.ShardWait = nil, 0, false, false, 0
+	req.Modulus = g.QueryTopology.ModulusOf(residue)
+	return req
 }
 
 // Rest returns the request for what the reader has not yielded yet. It names no shards.

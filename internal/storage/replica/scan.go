@@ -32,6 +32,9 @@ func (r *Replica) Scan(ctx context.Context, req stream.Scan, filter selector.Fil
 	awaitCut(ctx, s, req.Modulus)
 	v := s.view.Load()
 	if !v.readable || s.Ctx.Err() != nil || v.readSet[r.self] == 0 && v.Version >= raft.NamesNodes {
+		if req.AllowUnconfirmed {
+			return r.scanUnconfirmed(ctx, s, req, filter)
+		}
 		return nil, s.notReady()
 	}
 	floor := req.Confirmed.Of(r.cfg.Self.Shard)
@@ -40,6 +43,9 @@ func (r *Replica) Scan(ctx context.Context, req stream.Scan, filter selector.Fil
 		s.judgeLack(v, floor)
 	}
 	if s.lostEntry.stops(v) {
+		if req.AllowUnconfirmed {
+			return r.scanUnconfirmed(ctx, s, req, filter)
+		}
 		return nil, errLacksConfirmed
 	}
 	if req.MinEdit > v.Commit.Index {
@@ -51,6 +57,11 @@ func (r *Replica) Scan(ctx context.Context, req stream.Scan, filter selector.Fil
 	if err != nil {
 		return nil, err
 	}
+	return r.openScan(s, v, source, req, filter, confirmed != continuity.Held)
+}
+
+// openScan reads a store that has applied all that v shows to be committed.
+func (r *Replica) openScan(s *session, v *view, source *store.Store, req stream.Scan, filter selector.Filter, isBehind bool) (stream.Source, error) {
 	held, t := source.Residue(), r.cfg.Nodes.Snapshot()
 	if err := split.CheckModulus(t, r.cfg.Self.Shard, req.Modulus, held); err != nil {
 		return nil, err
@@ -66,7 +77,7 @@ func (r *Replica) Scan(ctx context.Context, req stream.Scan, filter selector.Fil
 	result := &scan{Source: opened, lender: s.lender, machineNodes: r.machineNodes}
 	result.checkCut = func() error { return t.CheckModulus(held.Modulus, source.Residue()) }
 	standing := s.standing(v, lastEdit, applied)
-	if standing.IsBehind = confirmed != continuity.Held; standing.Token() != req.KnownEdit {
+	if standing.IsBehind = isBehind; standing.Token() != req.KnownEdit {
 		result.edit = stream.AppendStanding(nil, standing)
 	}
 	return result, nil

@@ -126,7 +126,7 @@ func (d *driver) attempt(ctx context.Context, work assignment) {
 func (d *driver) won(work assignment, file File) error {
 	a, lane, outcome := work.attempt, &d.ranges[work.index], file.Outcome
 	added := outcome.State.Tally.Totals().Samples - lane.State.Tally.Totals().Samples
-	if added != outcome.File.Rows || outcome.State.Trailer().Partial() && !work.query.AllowPartial {
+	if added != outcome.File.Rows || !work.query.Allows(outcome.State.Trailer()) {
 		return fault.New(fault.Internal, "%s wrote %d rows, and reports %s",
 			a.worker.Name, outcome.File.Rows, outcome.State.Trailer().Line())
 	}

@@ -38,7 +38,7 @@ func (j Job) checkDerived() error {
 	case d.Date == "" || len(j.Query.After.Key) > 0 || len(j.Query.Through) > 0:
 		return errors.New("--table holds whole days, so it needs --day, and takes no --plan or range of keys")
 	case j.Query.AllowPartial:
-		return errors.New("--table takes no --allow-partial, since the table's readers would not learn what is missing")
+		return errors.New("--table takes no --allow-partial or --allow-unconfirmed, since the table's readers would not learn what is missing")
 	case slices.ContainsFunc(j.LabelColumns, func(label string) bool { return strings.EqualFold(label, lake.NightColumn) }):
 		return fmt.Errorf("--table has a column %q of its own, so that label cannot be among --label-columns", lake.NightColumn)
 	}

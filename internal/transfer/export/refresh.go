@@ -223,7 +223,7 @@ func (r *exportRun) reviewRefresh(after result.Lineage) error {
 	} else if !r.IfChanged {
 		return r.reviewRepeat(m, after)
 	}
-	if now := r.checkpoint.trailer(); now.Partial() && !m.Trailer.Partial() && !r.Overwrite {
+	if now := r.checkpoint.trailer(); len(now.Missing) > 0 && !m.Trailer.Partial() && !r.Overwrite {
 		return reject("%s is whole, and the new export lacks shard %d; --overwrite replaces it all the same", r.Out, now.Missing[0].Shard)
 	} else if now.Totals == m.Trailer.Totals {
 		return nil

@@ -65,6 +65,8 @@ func (j Job) obstacle(saved *checkpoint, left time.Time, where string) (reason s
 	case saved.Began.UnixMilli() <= j.Query.End && j.Query.End < time.Now().UnixMilli():
 		// As --day today is to the next morning's --day yesterday.
 		return where + " began before its range of time had ended", nil
+	case len(saved.trailer().Unconfirmed) > 0 && !j.Query.AllowUnconfirmed:
+		return fmt.Sprintf("%s has unconfirmed samples of shard %d", where, saved.trailer().Unconfirmed[0]), nil
 	case saved.trailer().Partial() && !j.Query.AllowPartial:
 		return "", fault.New(fault.BadRequest,
 			"%s lacks shard %d; add --allow-partial, or leave out --resume to start again",

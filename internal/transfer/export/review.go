@@ -38,6 +38,11 @@ func (r *exportRun) review() error {
 	if err := r.checkReplaces(replaced); err != nil {
 		return err
 	}
+	mayBeComplete := replaced.manifest == nil && replaced.holdsData || replaced.manifest != nil && !replaced.manifest.Trailer.Partial()
+	if shards := r.checkpoint.trailer().Unconfirmed; len(shards) > 0 && mayBeComplete {
+		return reject("shard %d has no quorum, and an export with unconfirmed samples never replaces a complete one, "+
+			"not even with --overwrite; %s stays as it is, so choose another --out", shards[0], r.Out)
+	}
 	switch err := r.checkMinimum(found, replaced); {
 	case err != nil:
 		return err

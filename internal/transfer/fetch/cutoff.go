@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"net/url"
-	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/calendar"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // Each shard has its own retention cutoff, and a result is read from the latest. That is checked before the reading: no shard
@@ -41,7 +41,9 @@ func (c *Client) CheckCutoff(ctx context.Context, query Query, cutoff int64) (un
 
 // askCutoff asks as for a whole result, since only the failure names the shards that did not answer.
 func (c *Client) askCutoff(ctx context.Context, query Query, values url.Values) (millis int64, unchecked []int, _ error) {
-	values.Del("allow_partial")
+	if query.AllowPartial {
+		values.Set("allow_partial", "false")
+	}
 	for unchecked = query.Unchecked; ; {
 		if len(unchecked) > 0 {
 			values.Set("skip_shards", list(unchecked))
@@ -51,16 +53,12 @@ func (c *Client) askCutoff(ctx context.Context, query Query, values url.Values) 
 		if !query.AllowPartial || !fault.Is(err, fault.ShardUnavailable) {
 			return cutoff.Millis, unchecked, err
 		}
-		more := union(unchecked, fault.From(err).Shards)
+		more := stream.UnionOfShards(unchecked, fault.From(err).Shards)
 		if len(more) == len(unchecked) {
 			return 0, nil, err
 		}
 		unchecked = more
 	}
-}
-
-func union(a, b []int) []int {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 // AnnounceCutoff tells the user if the cutoff that query keeps to makes it skip time. It does so once, however many streams meet that cutoff.

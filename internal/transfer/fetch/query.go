@@ -22,10 +22,12 @@ type Query struct {
 	ZoneRules    string
 	Lookback     int64
 	AllowPartial bool
-	Shards       []int
-	After        series.Cursor
-	Through      series.Key
-	Thin         int
+	// AllowUnconfirmed counts only beside AllowPartial.
+	AllowUnconfirmed bool
+	Shards           []int
+	After            series.Cursor
+	Through          series.Key
+	Thin             int
 	// ShardCount is a result.MissingShard's, for Shards, Unchecked and the result's gaps. See Client.CountShards.
 	ShardCount int
 	// ShardWait is the server's default if it is nil.
@@ -68,6 +70,7 @@ func (q Query) values() url.Values {
 	set("tz_digest", q.zoneDigest != "", q.zoneDigest)
 	set("lookback_delta", q.Lookback != 0 || q.looksBack(), seconds(cmp.Or(q.Lookback, usualLookback.Milliseconds())))
 	set("allow_partial", q.AllowPartial, "true")
+	set("allow_unconfirmed", q.AllowPartial && q.AllowUnconfirmed, "true")
 	set("shards", len(q.Shards) > 0, list(q.Shards))
 	set("after", !q.After.IsZero(), string(q.After.Key.AppendJSON(nil)))
 	set("after_time", q.After.AfterTime() != nil, strconv.FormatInt(q.After.Time, 10))

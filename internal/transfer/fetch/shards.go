@@ -13,6 +13,11 @@ import (
 // namesShards reports whether the number of a shard may occur in q's requests or answers.
 func (q Query) namesShards() bool { return q.AllowPartial || len(q.Shards) > 0 }
 
+// Allows reports whether q has consented to all that a result lacks.
+func (q Query) Allows(t result.Trailer) bool {
+	return !t.Partial() || q.AllowPartial && (q.AllowUnconfirmed || len(t.Unconfirmed) == 0)
+}
+
 // CountShards returns the count by which query is to number its shards: its own ShardCount, or else the present one.
 // A job asks once, before it begins, so that a number means the same series throughout, however the cluster grows.
 // The answer is zero if it makes no difference.

@@ -116,7 +116,7 @@ func (s *Stream) followCutoff(err error) (ok bool) {
 
 func (s *Stream) checkCutoff(ctx context.Context) (err error) {
 	rest := s.query
-	rest.Unchecked = union(rest.Unchecked, s.state.MissingShards())
+	rest.Unchecked = stream.UnionOfShards(rest.Unchecked, s.state.MissingShards())
 	s.query.Unchecked, err = s.attempts.client.CheckCutoff(ctx, rest, s.cutoff)
 	return err
 }
@@ -238,12 +238,14 @@ func (s *Stream) finish(ending []byte) error {
 		return slices.Contains(s.skipped, m.Shard)
 	})
 	sameShard := func(a, b result.MissingShard) bool { return a.Shard == b.Shard }
-	if sent.Totals != received.Totals || !slices.EqualFunc(sent.Missing, received.Missing, sameShard) {
+	isUnannounced := func(shard int) bool { return !slices.Contains(received.Unconfirmed, shard) }
+	if sent.Totals != received.Totals || slices.ContainsFunc(sent.Unconfirmed, isUnannounced) ||
+		!slices.EqualFunc(sent.Missing, received.Missing, sameShard) {
 		return fmt.Errorf("%w: %w", ErrWrongTrailer,
 			fault.New(fault.Internal, "the server's is %.300q, but what arrived gives %.300q", ending, received.Line()))
 	}
-	if s.state.Trailer().Partial() && !s.query.AllowPartial {
-		return fault.New(fault.Internal, "the server left out shards, which was not allowed")
+	if !s.query.Allows(s.state.Trailer()) {
+		return fault.New(fault.Internal, "the server left out shards or did not confirm them, which was not allowed")
 	}
 	s.warnings = result.WithWarnings(s.warnings, sent.Warnings...)
 	s.attempts.client.Heed(s.warnings)

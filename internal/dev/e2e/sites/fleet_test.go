@@ -4,6 +4,7 @@ package sites_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -34,6 +35,9 @@ type fleet struct {
 	topology *topology.Topology
 	machines map[string]*e2e.Cluster
 	first    *e2e.Cluster
+	// links and siteFiles are set by layLinks.
+	links     map[string]*link
+	siteFiles map[string]string
 }
 
 func loopback(machine int) string { return fmt.Sprint("127.0.0.", 2+machine) }
@@ -41,6 +45,14 @@ func loopback(machine int) string { return fmt.Sprint("127.0.0.", 2+machine) }
 // newFleet has a program deploy a cluster on so many machines, which take turns among three racks.
 // Nodes that are started later run the current program.
 func newFleet(t *testing.T, program string, machines int, flags ...string) *fleet {
+	t.Helper()
+	f := planFleet(t, program, machines, flags...)
+	f.launch()
+	return f
+}
+
+// planFleet is newFleet, up to the start of the machines.
+func planFleet(t *testing.T, program string, machines int, flags ...string) *fleet {
 	t.Helper()
 	e2e.RequireLoopbacks(t)
 	f := &fleet{t: t, program: program, dir: t.TempDir(), credentials: t.TempDir(), machines: map[string]*e2e.Cluster{}}
@@ -60,14 +72,18 @@ func newFleet(t *testing.T, program string, machines int, flags ...string) *flee
 	for machine := range machines {
 		f.run("init", "--topology", file, "--host", loopback(machine))
 	}
-	for machine := range machines {
+	return f
+}
+
+func (f *fleet) launch() {
+	f.t.Helper()
+	for machine := 0; len(f.topology.NodesOn(loopback(machine))) > 0; machine++ {
 		f.up(loopback(machine), f.credentials)
 	}
 	for _, m := range f.machines {
 		m.AwaitReady()
 	}
 	f.first = f.machines[loopback(0)]
-	return f
 }
 
 func (f *fleet) must(err error) {
@@ -92,7 +108,8 @@ func (f *fleet) load(file string) {
 func (f *fleet) up(host, credentials string) {
 	f.t.Helper()
 	m := e2e.New(f.t)
-	f.run("up", "--dir", m.Dir, "--topology", f.file, "--host", host, "--credentials", credentials)
+	file := cmp.Or(f.siteFiles[f.topology.NodesOn(host)[0].Rack], f.file)
+	f.run("up", "--dir", m.Dir, "--topology", file, "--host", host, "--credentials", credentials)
 	client, err := m.State().HTTPClient()
 	f.must(err)
 	m.URL, m.HTTP, f.machines[host] = m.State().URL, client, m

@@ -1,0 +1,123 @@
+package prom
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/query"
+)
+
+// These headers list shards with commas. They are trailers if the answer had begun before all its shards were known.
+const (
+	missingHeader     = "X-Sluice-Missing-Shards"
+	unconfirmedHeader = "X-Sluice-Unconfirmed-Shards"
+)
+
+// A coverage is which shards an answer lacks, and which it has unconfirmed.
+//
+// An export goes on past a shard that fails, and says where that ends. But a sum with half of a shard in it would mean
+// nothing. So here a query runs as if no shard might be missing. If one is, the query runs again from its start, without
+// all those that have no quorum. Once some of the answer has been sent, it can only fail.
+type coverage struct {
+	allowsPartial        bool
+	missing, unconfirmed []int
+}
+
+// read takes allow_partial, allow_unconfirmed and shard_wait from a form.
+func (c *coverage) read(form *params.Form, req *stream.Query) error {
+	err := form.ReadMissingShards(req)
+	c.allowsPartial, req.AllowPartial, req.IsRetried = req.AllowPartial, false, req.AllowPartial
+	return err
+}
+
+// note takes any record of the answer.
+func (c *coverage) note(record stream.Record) {
+	if record.Kind() == stream.Unconfirmed {
+		c.unconfirmed = append(c.unconfirmed, record.Shard())
+	}
+}
+
+// withoutMissing calls run until no shard of its request lacks a quorum, if the client has allowed that and out has not begun.
+func (s *server) withoutMissing(ctx context.Context, c *coverage, out *respond.Compressor, req stream.Query, run func(stream.Query) error) error {
+	if !c.allowsPartial {
+		return run(req)
+	}
+	t := s.topology.Snapshot()
+	for req.ShardCount = t.Shards; ; c.unconfirmed = nil {
+		err := run(req)
+		if !fault.Is(err, fault.ShardUnavailable) || out.HasBegun() {
+			return err
+		}
+		before := query.ShardsOf(t, req.Request)
+		drop := func(shards []int) {
+			for _, shard := range shards {
+				if slices.Contains(req.Shards, shard) {
+					req.DropShard(shard)
+					c.missing = append(c.missing, shard)
+				}
+			}
+		}
+		req.Shards = before
+		if drop(fault.From(err).Shards); len(req.Shards) == len(before) {
+			return err
+		}
+		others, err := s.missingNow(ctx, req)
+		if err != nil {
+			return err
+		}
+		drop(others)
+	}
+}
+
+// missingNow returns those of a request's shards that have no quorum, and does not wait for them. They have had the first one's wait.
+func (s *server) missingNow(ctx context.Context, req stream.Query) (shards []int, _ error) {
+	probe := query.CutoffProbe(req.Shards, series.MaxTime)
+	probe.ShardCount, probe.AllowPartial, probe.AllowUnconfirmed, probe.ShardWait = req.ShardCount, true, req.AllowUnconfirmed, 0
+	source, err := s.open(ctx, probe, query.Client{Purpose: "missing shards"})
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	for record, err := range backend.Records(ctx, source) {
+		if err != nil {
+			return nil, err
+		}
+		if record.Kind() == stream.Gap {
+			shards = append(shards, record.Shard())
+		}
+	}
+	return shards, nil
+}
+
+// report names the shards in the response's headers or trailers, and returns the warnings that do so too.
+func (c *coverage) report(w http.ResponseWriter, hasBegun bool) (warnings []string) {
+	name := func(header string, shards []int, warning string) {
+		if len(shards) == 0 {
+			return
+		}
+		var numbers []string
+		for _, shard := range slices.Sorted(slices.Values(shards)) {
+			numbers = append(numbers, strconv.Itoa(shard))
+		}
+		if hasBegun {
+			header = http.TrailerPrefix + header
+		}
+		w.Header().Set(header, strings.Join(numbers, ","))
+		w.Header().Set("Cache-Control", "no-store")
+		warnings = append(warnings, fmt.Sprintf(warning, strings.Join(numbers, ", ")))
+	}
+	name(missingHeader, c.missing, "the answer is partial: it lacks the shards %s, which have no quorum")
+	name(unconfirmedHeader, c.unconfirmed, "the shards %s have no quorum, so their part of the answer is unconfirmed: "+
+		"it may lack later writes, and show samples that were since deleted or replaced")
+	return warnings
+}
