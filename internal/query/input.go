@@ -135,6 +135,14 @@ func (in *input) PeekInFrame() stream.Record {
 	return record
 }
 
+// Unread returns the rest of the frame at hand, from the first record that has not been popped.
+func (in *input) Unread() []byte {
+	if len(in.head)+len(in.unread) == 0 {
+		return nil
+	}
+	return in.frame.Bytes[len(in.frame.Bytes)-len(in.unread)-len(in.head):]
+}
+
 // PeekAfter skips the records that cursor covers, and peeks.
 func (in *input) PeekAfter(cursor series.Cursor) (stream.Record, error) {
 	for {

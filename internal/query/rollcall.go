@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/query/hedge"
+	"kestrelgrid.example/sluice/internal/query/quorum"
 )
 
 // rollCallGap is the least time between two roll calls of one run. Each wakes every node below it.
@@ -17,6 +18,8 @@ type rollCall struct {
 	ticks int // since it began
 	// missing has the streams that have not answered yet, and what their links had heard before.
 	missing map[*attempt]uint64
+	// excused counts the witnesses that had ended before it. Blocks are so small that most have, and their ends say nothing of the present.
+	excused int
 }
 
 // callRoll probes every input, since one has gone silent.
@@ -29,6 +32,9 @@ func (r *streamRun) callRoll(now time.Time) {
 		r.rollCall.missing[a] = a.stream.Liveness().Heard
 		if a.silentSince().IsZero() {
 			a.called, a.heardWhenCalled = now, r.rollCall.missing[a]
+		}
+		if a.input.role == quorum.Witness && !a.stream.Liveness().EndedAt.IsZero() {
+			r.rollCall.excused++
 		}
 		a.stream.Probe()
 	}
@@ -55,7 +61,7 @@ func (r *streamRun) tickRollCall(now time.Time) {
 		}
 	}
 	silent := call.missing
-	if call.ticks < timeout || 2*len(silent) > len(r.attempts) || len(silent) < before-before/8 {
+	if call.ticks < timeout || 2*len(silent) > len(r.attempts)-call.excused || len(silent) < before-before/8 {
 		return
 	}
 	call.missing = nil

@@ -145,6 +145,11 @@ func (in *input) poll(a *attempt) error {
 		in.reopen(a)
 		return nil
 	}
+	if fault.ReasonOf(err) == fault.TooNew && a.allowsBlocks { // the link was not connected yet, so its version was unknown
+		in.rest.BlocksAfter = 0
+		in.restart(a)
+		return nil
+	}
 	if fault.ReasonOf(err) == fault.Split {
 		in.run.cfg.Topology.LagsBehind(a.node)
 	}
@@ -179,9 +184,14 @@ func (in *input) noteLoss(a *attempt) {
 	in.sawPause, in.lostWork = true, in.lostWork || a.id != in.streamID
 }
 
-// reopen gives a's place and window to a new stream from the same node.
+// reopen restarts a stream that this server's pause has ended.
 func (in *input) reopen(a *attempt) {
 	in.noteLoss(a)
+	in.restart(a)
+}
+
+// restart gives a's place and window to a new stream from the same node.
+func (in *input) restart(a *attempt) {
 	a.drop()
 	if again := in.openIn(a.window, a.window.Restart(in.heldBytes()), a.node); a == in.primary {
 		in.primary = again

@@ -105,7 +105,11 @@ func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	}
 	sc.filter = filter.WithContext(ctx, func() { _ = sc.pump.Working() }) // it fails only when ctx has ended
 	sc.pump = feed.NewPump(ctx, out, account, parking)
-	err = sc.pump.Run(req.Request, sc.open)
+	open := sc.open
+	if req.Content == stream.Digests && req.BlocksAfter > 0 {
+		open = (&blockSource{scan: sc, plain: req.BlocksAfter}).open
+	}
+	err = sc.pump.Run(req.Request, open)
 	// The parts of a large job may be as brief, but each has a range of keys, or takes a sample of them.
 	if err == nil && sc.held < feed.MinSlice && req.After.IsZero() && len(req.Through) == 0 && req.Thin <= 1 {
 		s.foreground.Note()

@@ -34,6 +34,8 @@ type setup struct {
 	link     float64
 	// sites, if set, has the round trips between three sites: 0-1, 0-2 and 1-2. The nodes take turns among those.
 	sites []time.Duration
+	// rootApart leaves the root on its machine's link, but gives it no replica on its own host, so that a task's data crosses that link.
+	rootApart bool
 	// task makes each query a range of an export. A server then reads up to children shards or leaves itself.
 	task     bool
 	children int
@@ -128,6 +130,9 @@ func (c *cluster) place() {
 		}
 		machine := i % c.machines
 		node.Address = fmt.Sprintf("machine-%d:%d", machine, i)
+		if c.rootApart && node.Role == topology.Root {
+			node.Address = fmt.Sprintf("apart:%d", i)
+		}
 		if c.link > 0 {
 			links[machine] = machineLink{queue{rate: c.link}, queue{rate: c.link}}
 			c.fabric.links[node.Name] = &links[machine]

@@ -21,7 +21,7 @@ func fleet(tiers ...int) setup {
 	data := *fleetData()
 	return setup{
 		shape: topology.Shape{Shards: fleetShards, Tiers: tiers}, data: &data, seed: 1, ledger: 1 << 30,
-		latency: 200 * time.Microsecond, rate: 10 * gigabit, machines: 4, link: gigabit,
+		latency: 200 * time.Microsecond, rate: 10 * gigabit, machines: 4, link: gigabit, rootApart: true,
 	}
 }
 
@@ -150,7 +150,8 @@ func TestALostMachineIsAvoidedUntilItAnswers(t *testing.T) {
 			c.export(lose)
 			time.Sleep(time.Second)
 			found, races := c.suspects(), c.races()
-			if time.Sleep(10 * time.Minute); len(found) < 24 || !slices.Equal(c.suspects(), found) {
+			// The machine has 48 replicas, a third of them read for data and a third as witnesses. Midway its witnesses have sent all their blocks, and are not missed.
+			if time.Sleep(10 * time.Minute); len(found) < map[bool]int{false: 24, true: 12}[midway] || !slices.Equal(c.suspects(), found) {
 				t.Errorf("of the silent nodes %v, some are forgotten: %v are left", found, c.suspects())
 			}
 			// Midway, a node that had sent all of its part was not missed, and is met now for the first time.

@@ -38,7 +38,7 @@ type versionRange struct{ Oldest, Newest uint32 }
 const (
 	// Version4 is the newest that 94bc2de8 speaks.
 	Version4 = 4
-	// Version5 changes no message. It tells the releases after 94bc2de8 from that one and cbf88cf3, which both speak
+	// Version5 adds the Blocks record. It also tells the releases after 94bc2de8 from that one and cbf88cf3, which both speak
 	// Version4, so that a later release can refuse those two.
 	Version5 = 5
 )
@@ -72,6 +72,12 @@ func (n *Network) Version(ctx context.Context, peer *topology.Node) (uint32, err
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
+}
+
+// IsBefore reports whether the link for streams from a peer is connected, and has an earlier version than the given one.
+func (n *Network) IsBefore(peer *topology.Node, version uint32) bool {
+	l := n.linkTo(peer, false)
+	return l.connected.Err() != nil && l.version < version
 }
 
 // Version returns the version of the link that carries the stream.

@@ -106,10 +106,14 @@ func (p *pace) holdsUp(m measure) bool {
 // Consumed reports a record that the merge has taken. Its weight is about what it costs to make and
 // move. If all counted alike, a run of series that compress badly would look like a node slowing down.
 func (m *Machine) Consumed(record stream.Record) {
-	if record.Kind() == stream.Progress {
+	const recordWork = 2 << 10
+	switch record.Kind() {
+	case stream.Progress:
 		m.pace.progressed = true
-	} else {
-		m.pace.frameWork += 2<<10 + len(record)
+	case stream.Blocks:
+		m.pace.frameWork += recordWork * record.Summary().Count
+	default:
+		m.pace.frameWork += recordWork + len(record)
 	}
 }
 

@@ -12,6 +12,8 @@
 // digests differ. The reader fetches that one series from the witness's replica, unites the samples, and yields
 // watts 1-4 and watts 5-9.
 //
+// While the two agree, the witness sends only one hash for each block of digests (blocks.go).
+//
 // # Invariants
 //
 //   - Every record is confirmed by two different nodes, each of which counts the other as a voter (pairing.go).

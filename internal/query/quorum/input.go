@@ -19,6 +19,8 @@ type Input interface {
 	PeekAfter(series.Cursor) (stream.Record, error)
 	// PeekInFrame follows a Pop. It peeks if a piece or a digest is next in the frame at hand, and returns nil otherwise.
 	PeekInFrame() stream.Record
+	// Unread returns the rest of the frame at hand, from the first record that has not been popped. It consumes nothing.
+	Unread() []byte
 	// Pop consumes the record that was peeked. The record stays valid until the next peek.
 	Pop()
 

@@ -48,9 +48,12 @@ type Reader struct {
 	conflict      conflict
 	third         tiebreaker
 	recheck       recheck
+	blocks        blockCheck
+	plainDigests  int // that the next witness sends before it goes over to blocks
 	mismatch      int
 	bothSendData  bool
 	inStep        bool         // the data and the witness agreed on the last record
+	inBlocks      bool         // a block confirmed the last record
 	united        *flow.Buffer // holds the last record, if the reader made it itself
 }
 
@@ -66,6 +69,7 @@ func (g *Group) Open(residue series.Residue, req stream.Request) *Reader {
 	}
 	req.KnownEdit = expected.Token()
 	q := &Reader{group: g, shard: residue.Remainder, residue: residue, req: req, cursor: req.After.Clone(), expected: expected}
+	q.plainDigests = firstPlainDigests(&req)
 	q.takeRoute()
 	q.openInputs()
 	return q
@@ -116,6 +120,7 @@ func (q *Reader) openInputs() {
 	req := q.req
 	req.After = q.cursor
 	closeInputs(q.data, q.fetch)
+	q.dropBlocks()
 	q.closeLookups()
 	q.data, q.fetch = q.open(req, q.route, Data, nil), nil
 	q.openWitness()
@@ -123,11 +128,19 @@ func (q *Reader) openInputs() {
 
 // openWitness replaces the witness, and with it all that it had not confirmed.
 func (q *Reader) openWitness() {
+	if q.blocks.isAhead {
+		q.openInputs()
+		return
+	}
 	req := q.req
 	if req.Content == stream.Samples && !q.bothSendData {
 		req.Content = stream.Digests
+		if req.Tally == nil {
+			req.BlocksAfter = q.plainDigests
+		}
 	}
 	closeInputs(q.witness)
+	q.dropBlocks()
 	q.witness = q.openSecond(req, q.route, Witness)
 }
 
@@ -158,11 +171,20 @@ func (q *Reader) open(req stream.Request, route hedge.Route, role Role, avoid In
 // Next returns the next confirmed record.
 func (q *Reader) Next() (stream.Record, error) {
 	q.releaseUnited()
-	q.inStep = false
+	q.releaseCopies()
+	q.inStep, q.inBlocks = false, false
 	for {
+		if record, err := q.nextConfirmed(); record != nil || err != nil {
+			q.inBlocks = true
+			return record, err
+		}
 		a, b, err := q.heads()
 		if err != nil {
 			return nil, err
+		}
+		if b != nil && b.Kind() == stream.Blocks {
+			q.checkBlock(a, b)
+			continue
 		}
 		if q.fetch != nil && b == nil && (a == nil || bytes.Compare(a.Key(), q.fetchThrough) > 0) {
 			q.endFetch()
@@ -201,8 +223,14 @@ func (q *Reader) Next() (stream.Record, error) {
 func (q *Reader) pass(record stream.Record) {
 	q.data.Pop()
 	q.second().Pop()
+	q.inStep = q.fetch == nil
+	q.noteAgreement(record)
+}
+
+// noteAgreement moves the cursor past such a record.
+func (q *Reader) noteAgreement(record stream.Record) {
 	q.cursor.Set(record.Position())
-	q.mismatch, q.inStep = max(0, q.mismatch-1), q.fetch == nil
+	q.mismatch = max(0, q.mismatch-1)
 	for _, l := range q.lookups() {
 		l.noteAgreement()
 	}
@@ -210,6 +238,9 @@ func (q *Reader) pass(record stream.Record) {
 
 // AppendReady makes a Reader a merge.Burster. It stays within the two frames of the last record, whose senders were paired.
 func (q *Reader) AppendReady(dst []stream.Record) []stream.Record {
+	if q.inBlocks {
+		return q.appendConfirmed(dst)
+	}
 	for q.inStep && len(dst) < cap(dst) {
 		a, b := q.data.PeekInFrame(), q.witness.PeekInFrame()
 		if a == nil || b == nil || !a.Agrees(b) || !q.isWhole(a) {
@@ -345,6 +376,7 @@ func (q *Reader) releaseUnited() {
 // Close drops all of the shard's streams.
 func (q *Reader) Close() {
 	q.releaseUnited()
+	q.dropBlocks()
 	closeInputs(q.data, q.witness, q.fetch)
 	q.closeLookups()
 }
