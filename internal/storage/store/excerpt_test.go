@@ -184,7 +184,30 @@ func TestEachRangeOfANightTakesFewReads(t *testing.T) {
 	})
 }
 
-func TestAJobOfMostSeriesKeepsOnlyTheirSummaries(t *testing.T) {
+// The last night begins two hours before the end of the second day.
+func TestAJobOfMostSeriesReadsOnlyTheEdgeOfTheDayBefore(t *testing.T) {
+	withNights(t, 300, func(n *nights) {
+		early := stream.Request{Start: lastNight.Start - hour, End: lastNight.End}
+		stepped := dailyJob("*", oslo, 1)
+		stepped.Start = 1 - 16*minute
+		requests := []stream.Request{lastNight, {Start: lastNight.Start + stepped.Start, End: lastNight.End}, {Start: lastNight.Start + hour, End: lastNight.End}, early}
+		var want [][]stream.Record
+		for _, req := range requests {
+			records, _ := n.read(req, "*")
+			want = append(want, records)
+		}
+		n.learn(dailyJob("*", oslo, 1), stepped)
+		for i, req := range requests {
+			got, disk := n.read(req, "*")
+			check(n, compare(got, want[i]))
+			if sent := len(slices.Concat(got...)); (disk.bytes() < sent*5/4) != (req.Start != early.Start) {
+				n.Errorf("from %d on, %d bytes take %d", req.Start, sent, disk.bytes())
+			}
+		}
+	})
+}
+
+func TestAJobOfMostSeriesKeepsOnlySummariesAndAnEdge(t *testing.T) {
 	withNights(t, 300, func(n *nights) {
 		save(n, n.Store, numbered(7), evenly(shortNight.Start+1, day/2, 2, 5)) // the witness has to decode around these
 		flush(n, n.Store)
@@ -194,7 +217,7 @@ func TestAJobOfMostSeriesKeepsOnlyTheirSummaries(t *testing.T) {
 		samples, _ := n.read(shortNight, "*")
 		check(n, compare(got, want))
 		check(n, compare(samples, want))
-		if stats := n.Stats(); witness.bytes() > cut.bytes()/10 || stats.ExcerptBytes > stats.DiskBytes/30 {
+		if stats := n.Stats(); witness.bytes() > cut.bytes()/10 || stats.ExcerptBytes > stats.DiskBytes/20 {
 			n.Errorf("the witness reads %d bytes, and before %d; the store has %+v", witness.bytes(), cut.bytes(), stats)
 		}
 	})

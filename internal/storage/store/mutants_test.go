@@ -82,7 +82,7 @@ func TestMendingCatchesMutants(t *testing.T) {
 			"c.Excerpts = Where(c.Excerpts, c.HasOriginOf)", ""},
 		"an excerpt serves any selector": {"TestAnExcerptServesOnlyScansOfItsOwnSeries", "scan/excerpts.go",
 			" && s.filter.Filter.Implies(candidate.Filter)", ""},
-		"summaries serve a scan of samples": {"TestAJobOfMostSeriesKeepsOnlyTheirSummaries", "excerpt/standin.go",
+		"summaries serve a scan of samples": {"TestAJobOfMostSeriesKeepsOnlySummariesAndAnEdge", "excerpt/standin.go",
 			" && content == stream.Digests", ""},
 		"a damaged excerpt fails a scan": {"TestADamagedExcerptIsMadeAgainAndFailsNothing", "version/excerpt.go",
 			"return ok && ", "return false && ok && "},

@@ -16,9 +16,14 @@ const (
 	subjectShare, excerptShare = 8, 3
 	// excerptSlack is allowed beyond either.
 	excerptSlack = 16 << 10
+
+	// An edge covers at most a subjectShare of its segment's time, and edgeSlack for a look-back. With its
+	// rows it takes at most an edgeShare of the segment's size. It is kept until its segment ended edgeLife ago.
+	edgeSlack, edgeLife = 30 * time.Minute, 30 * time.Hour
+	edgeShare           = 6
 )
 
-// An Plan says which excerpts a store should have. It has no clock, disk or lock.
+// A Plan says which excerpts a store should have. It has no clock, disk or lock.
 type Plan struct {
 	*version.Contents
 	subjects []*version.Subject // the first has the best claim to a file's room
@@ -38,6 +43,7 @@ type Order struct {
 
 	form     version.ExcerptForm
 	cuts     []int64
+	from     int64 // as in version.Excerpt
 	MaxBytes int64
 	// IsUrgent says that a night may be reading the origin now, and that the excerpt is quick to make.
 	IsUrgent bool
@@ -52,7 +58,7 @@ func NewPlan(c *version.Contents, subjects []*version.Subject, now time.Time) *P
 	for _, f := range c.Tables {
 		p.planFile(f.File(), func(o *Order) bool {
 			o.table, o.form, o.IsUrgent = f, version.FullCopy, true
-			return true
+			return o.subject.EdgeOf == nil
 		})
 	}
 	newestFirst := func(a, b *version.SegmentFile) int { return cmp.Compare(b.Times.End, a.Times.End) }
@@ -91,14 +97,31 @@ func (p *Plan) describeSegment(f *version.SegmentFile, o *Order) (isRead bool) {
 	if o.cuts, isRead = o.subject.CutsIn(f.Times, p.present); !isRead {
 		return false
 	}
-	share, isKnown := p.shareOf(o.subject)
+	share, isKnown := p.shareOf(cmp.Or(o.subject.EdgeOf, o.subject))
 	fits := func(bytes int64) bool { return isKnown && o.allows(share*float64(bytes)) }
 	switch o.segment = f; {
+	case o.subject.EdgeOf != nil:
+		return isKnown && !fits(f.Size) && p.describeEdge(f, o)
 	case fits(f.Size):
 		o.form, o.IsUrgent = version.FullCopy, f.Times.End > p.present-chunk.Window
 	case len(o.cuts) > 0 && fits(2*f.Fragments*segment.RowBytes):
 		o.form = version.Summaries
 	}
+	return true
+}
+
+// describeEdge completes an order for the end of a merged day, from the first cut near that end on.
+//
+// A local day east of Greenwich begins in the last hours of the day before. A job of too many series for a full copy
+// would read that whole day, and trim each of its chunks, to keep a 24th. So those hours alone are copied, for one night.
+func (p *Plan) describeEdge(f *version.SegmentFile, o *Order) bool {
+	length := f.Times.End - f.Times.Start
+	i, _ := slices.BinarySearch(o.cuts, f.Times.End-length/subjectShare-edgeSlack.Milliseconds())
+	if i == len(o.cuts) || !version.IsOfOneDay(f) || length < chunk.Window/2 || f.Times.End < p.present-edgeLife.Milliseconds() {
+		return false
+	}
+	o.form, o.from, o.cuts = version.FullCopy, o.cuts[i], o.cuts[i:]
+	o.MaxBytes = min(o.MaxBytes, f.Size/edgeShare+excerptSlack)
 	return true
 }
 

@@ -59,7 +59,10 @@ func (in StandIns) SegmentsIn(all []*version.SegmentFile, span piece.Range, cont
 		}
 		e := in.best(f.Number, func(e *version.Excerpt) bool {
 			isCutAt := func(t int64) bool { return f.IsCutAt(t) && !slices.Contains(e.Cuts, t) }
-			return e.Form == version.FullCopy || e.Form == version.Summaries && content == stream.Digests && !isCutAt(span.Start) && !isCutAt(span.End+1)
+			if e.Form == version.FullCopy {
+				return e.From == 0 || e.From <= span.Start
+			}
+			return e.Form == version.Summaries && content == stream.Digests && !isCutAt(span.Start) && !isCutAt(span.End+1)
 		})
 		if e == nil {
 			segments = append(segments, f)

@@ -23,7 +23,7 @@ var errTooLarge = errors.New("the excerpt is too large")
 // Write carries out an order. It reads a finished file, so that seals, merges and mends need not know
 // of excerpts, and none waits for one. The origin may therefore have gone when the excerpt is ready.
 func Write(s *version.Set, c *version.Contents, o *Order, pause func() error) error {
-	e := &version.Excerpt{Origin: o.Origin.Number, Subject: o.subject.Name, Form: o.form, MaxBytes: o.MaxBytes, Cuts: o.cuts}
+	e := &version.Excerpt{Origin: o.Origin.Number, Subject: o.subject.Name, Form: o.form, MaxBytes: o.MaxBytes, Cuts: o.cuts, From: o.from}
 	w := &writer{versions: s, contents: c, pause: pause, order: o, Excerpt: e}
 	write := w.writeSegment
 	if o.table != nil {
@@ -46,7 +46,7 @@ func Write(s *version.Set, c *version.Contents, o *Order, pause func() error) er
 	return err
 }
 
-// An writer makes the files of one excerpt. After a failure it leaves none.
+// A writer makes the files of one excerpt. After a failure it leaves none.
 type writer struct {
 	versions *version.Set
 	contents *version.Contents
@@ -92,7 +92,7 @@ func (w *writer) writeTable() error {
 
 // writeSegment falls back on lesser forms, since the plan has only estimated the size.
 func (w *writer) writeSegment() error {
-	for ; w.Form == version.FullCopy || w.Form == version.Summaries && len(w.Cuts) > 0; w.Form-- {
+	for ; w.Form == version.FullCopy || w.Form == version.Summaries && len(w.Cuts) > 0 && w.From == 0; w.Form-- {
 		parts, err := output.WriteSegments(w.versions, w.partStarts(), w.fill)
 		switch {
 		case errors.Is(err, errTooLarge), version.SizeOf(parts) > w.MaxBytes:
@@ -116,7 +116,7 @@ const minPartTime = time.Hour
 // partStarts returns the cuts at which a new file begins, so that a night reads little of the days beside it.
 // A segment of many days has few samples of each, and would need too many files.
 func (w *writer) partStarts() (starts []int64) {
-	if w.Form == version.Summaries || version.PeriodOf(w.order.segment.Times).Level > 0 {
+	if w.Form == version.Summaries || w.From != 0 || version.PeriodOf(w.order.segment.Times).Level > 0 {
 		return nil
 	}
 	for i, t := range w.Cuts {
@@ -146,7 +146,7 @@ func (w *writer) fill(out *output.SegmentWriter) error {
 }
 
 func (w *writer) addSeries(row table.Row, origin *segment.Cursor) error {
-	for t := series.MinTime; ; {
+	for t := w.start(); ; {
 		fragment, err := origin.At(t)
 		if err != nil || fragment.Count == 0 {
 			return err
@@ -169,6 +169,7 @@ func (w *writer) addFragment(row table.Row, origin *segment.Cursor, fragment chu
 		return w.add(row, fragment, w.encoded)
 	}
 	rest, err := origin.Samples(&w.codec)
+	rest = rest.Between(w.start(), series.MaxTime)
 	for err == nil && rest.Len() > 0 {
 		stretch := rest.Between(rest.Times[0], w.endOfStretch(rest.Times[0]))
 		if w.encoded = w.encoded[:0]; w.Form == version.FullCopy {
@@ -178,6 +179,9 @@ func (w *writer) addFragment(row table.Row, origin *segment.Cursor, fragment chu
 	}
 	return err
 }
+
+// start returns the first time that the excerpt holds. It is one of its cuts, unless it is the first of all.
+func (w *writer) start() int64 { return cmp.Or(w.From, series.MinTime) }
 
 // endOfStretch returns the last time that no cut divides from t.
 func (w *writer) endOfStretch(t int64) int64 {

@@ -47,7 +47,7 @@ func (s *scan) openTable(f *version.TableFile, selection *table.Selection, readA
 		opened.Shared = s.shared
 		return opened.Cursor(selection, readAhead)
 	}
-	if readsAll := s.record == nil && s.req.After.IsZero() && s.listing == nil && s.req.Thin <= 1; s.shared == nil || !readsAll {
+	if readsAll := s.record == nil && s.req.After.IsZero() && s.listing == nil && s.req.Thin <= 1; s.shared.ForContents() == nil || !readsAll {
 		return open()
 	}
 	id := matchesID{f.Disk, filterIDOf(s.filter.Filter)}

@@ -62,9 +62,10 @@ func newScan(s *Scanner, req stream.Scan, filter selector.Filter) *scan {
 }
 
 // sharePages lets a query's scan use the cache. One of a range of keys is a part of a large job, whose many scans would flush that.
+// They share only the pages by which each finds its start in each file, which would otherwise be a third of a short range's cost.
 func (s *scan) sharePages() {
-	if s.scanner.pages != nil && s.req.After.IsZero() && len(s.req.Through) == 0 {
-		s.shared = &tree.SharedPages{Cache: s.scanner.pages}
+	if s.scanner.pages != nil {
+		s.shared = &tree.SharedPages{Cache: s.scanner.pages, IndexOnly: !s.req.After.IsZero() || len(s.req.Through) > 0}
 	}
 }
 

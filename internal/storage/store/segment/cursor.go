@@ -184,7 +184,7 @@ func (c *Cursor) loadPage() error {
 	if c.page.rows > 0 {
 		return nil
 	}
-	id, shared := tree.PageID{File: c.file.Disk, Block: c.block}, c.pool.Shared
+	id, shared := tree.PageID{File: c.file.Disk, Block: c.block}, c.pool.Shared.ForContents()
 	if cached, found := shared.Get(id).(*page); found {
 		c.page = *cached
 		return nil

@@ -91,7 +91,7 @@ func (p *Pool) lend(c *Cursor) {
 		b = new(buffers)
 	}
 	b.directory.Reset(c.file.Disk, c.file.Directory, 0)
-	b.directory.Shared = p.Shared
+	b.directory.Shared, b.directory.IsIndex = p.Shared, true
 	b.page.rows, b.bytes = 0, max(b.bytes, need)
 	c.buffers, p.holders, p.bytes = b, append(p.holders, c), p.bytes+b.bytes
 }

@@ -20,8 +20,18 @@ const admittedPages = 512
 
 // SharedPages is one scan's use of a PageCache. If it is nil, the scan reads every page from its file.
 type SharedPages struct {
-	Cache    *PageCache
-	admitted int
+	Cache *PageCache
+	// IndexOnly leaves out the pages that hold series or rows, and shares only those that lead there.
+	IndexOnly bool
+	admitted  int
+}
+
+// ForContents returns s if it also shares the pages that hold series or rows, and otherwise nil.
+func (s *SharedPages) ForContents() *SharedPages {
+	if s == nil || s.IndexOnly {
+		return nil
+	}
+	return s
 }
 
 // Get returns a page, or nil. Nothing may change it.

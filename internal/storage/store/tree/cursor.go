@@ -11,8 +11,9 @@ const maxHeight = 64
 
 // A Cursor is a position in a tree. After an error it must be moved before it is read.
 type Cursor struct {
-	// Shared may be set after each Reset.
-	Shared *SharedPages
+	// Shared may be set after each Reset, and so may IsIndex, which says that even the leaves only lead to other pages.
+	Shared  *SharedPages
+	IsIndex bool
 
 	file          *disk.File
 	root          Root
@@ -26,7 +27,7 @@ type Cursor struct {
 // Root.CursorBytes, and readAhead bytes of leaves.
 func (c *Cursor) Reset(file *disk.File, root Root, readAhead int64) {
 	height := int(min(max(root.Height, 1), maxHeight))
-	c.file, c.root, c.ordinal, c.Shared = file, root, root.Entries, nil
+	c.file, c.root, c.ordinal, c.Shared, c.IsIndex = file, root, root.Entries, nil, false
 	c.leaves = NewReader(file, nil, readAhead)
 	c.path = slices.Grow(c.path[:0], height)[:height]
 	for i := range c.path {
@@ -148,9 +149,12 @@ func (c *Cursor) load(level int, block Block, first, end int64) error {
 	if p.block == block && p.first < p.end {
 		return nil
 	}
-	id, buffer := PageID{c.file, block}, p.buffer
-	if shared, found := c.Shared.Get(id).(*page); found {
-		*p = *shared
+	id, buffer, shared := PageID{c.file, block}, p.buffer, c.Shared
+	if level == 0 && !c.IsIndex && len(c.path) > 1 {
+		shared = shared.ForContents()
+	}
+	if cached, found := shared.Get(id).(*page); found {
+		*p = *cached
 		p.buffer = buffer
 		return nil
 	}
@@ -164,9 +168,9 @@ func (c *Cursor) load(level int, block Block, first, end int64) error {
 		*p = page{}
 		return disk.Corrupt(c.file.Path, "malformed page at %d", block.Offset)
 	}
-	if c.Shared.Admits() {
+	if shared.Admits() {
 		p.buffer = nil
-		c.Shared.Cache.Put(id, new(*p), cap(data))
+		shared.Cache.Put(id, new(*p), cap(data))
 	}
 	return nil
 }

@@ -35,6 +35,8 @@ type Excerpt struct {
 
 	// No fragment of a segment's excerpt has samples both before one of Cuts and from it on.
 	Cuts []int64 `json:",omitempty"`
+	// From, if not zero, makes it an edge: it lacks the samples before that time, and serves only scans that need none of those.
+	From int64 `json:",omitzero"`
 	// Parts hold consecutive stretches of time. There are none if the segment has none of the series.
 	Parts []*ExcerptPart `json:",omitempty"`
 }
@@ -160,6 +162,8 @@ type Subject struct {
 	Name   string // stands for the filter in the manifest
 	Filter selector.Filter
 	Jobs   []ZonedJob
+	// EdgeOf, if set, is a subject of the same series and jobs. This one has only the edges of its segments.
+	EdgeOf *Subject
 }
 
 // A ZonedJob is a daily job with its time zone loaded.
