@@ -1,8 +1,8 @@
-// Package quiet uses sockets without waking the Go runtime's monitor thread.
+// Package quiet uses sockets and cached files without waking the Go runtime's monitor thread.
 //
 // An ordinary system call wakes that thread, which then polls until the process is
 // idle again. A node that wakes for one small message spends more on that than on
-// the message. A call on a non-blocking socket cannot hang, and needs no monitor.
+// the message. A call on a non-blocking socket, or a read from the page cache, cannot hang, and needs no monitor.
 //
 // But the monitor also preempts long work, and reads the network meanwhile. So
 // whoever may compute for long without a system call must call [KeepMonitorAwake] now and then.
@@ -72,7 +72,9 @@ func notePoll() { polled.Store(int64(time.Since(epoch))) }
 
 // KeepMonitorAwake wakes the monitor, unless the process has just looked at the network.
 func KeepMonitorAwake() {
-	if time.Since(epoch)-time.Duration(polled.Load()) > unwatched {
+	if needsMonitor() {
 		WakeMonitor()
 	}
 }
+
+func needsMonitor() bool { return time.Since(epoch)-time.Duration(polled.Load()) > unwatched }

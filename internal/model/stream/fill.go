@@ -4,8 +4,8 @@ package stream
 // several layers on its way to a frame, and each would otherwise check, lock and copy for every record.
 type Filler interface {
 	// Fill follows a call of Next that gave a Piece or a Digest. It appends to dst some of the records that Next would give,
-	// for as long as they are of that kind, have keys of at most UsualKeyBytes, and fit the capacity of dst. It takes a few
-	// milliseconds at most, unless the disk is slow. It leaves the end of the stream, and any failure, to the next call of Next.
+	// for as long as they are of that kind, have keys of at most UsualKeyBytes, and fit the capacity of dst. It takes less
+	// than a millisecond, unless the disk is slow. It leaves the end of the stream, and any failure, to the next call of Next.
 	Fill(dst []byte) Batch
 }
 

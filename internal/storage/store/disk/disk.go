@@ -68,7 +68,7 @@ func Open(fs vfs.FS, path string, opts ...vfs.OpenOption) (*File, error) {
 	if err != nil {
 		return nil, errors.Join(ReadError(path, err), f.Close())
 	}
-	return &File{f, path, info.Size()}, nil
+	return &File{quieten(f), path, info.Size()}, nil
 }
 
 // Fetch returns size bytes from offset, in buf if it is large enough.

@@ -7,10 +7,10 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/read"
 )
 
-// Fill looks at the clock after each seriesPerClock series, and ends after maxFillTime.
+// Fill looks at the clock after each seriesPerClock series, and ends after maxFillTime, so that the pump can yield to writes.
 const (
 	seriesPerClock = 16
-	maxFillTime    = 2 * time.Millisecond
+	maxFillTime    = 250 * time.Microsecond
 )
 
 // Fill implements stream.Filler. It takes whole series for as long as they are plain, as read.Joiner has it, and stops at the first other.

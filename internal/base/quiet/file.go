@@ -1,0 +1,50 @@
+package quiet
+
+import (
+	"sync/atomic"
+	"syscall"
+)
+
+// A File reads what the page cache has of an open file. It is safe for concurrent use.
+// Wherever it says no, as it always does before Linux 6.5 and on tmpfs, the caller takes the ordinary way.
+type File struct {
+	raw           syscall.RawConn
+	isUnsupported atomic.Bool
+}
+
+// NewFile returns a File for the descriptor behind raw.
+func NewFile(raw syscall.RawConn) *File { return &File{raw: raw} }
+
+// maxCachedRead takes about a tenth of a millisecond to copy, for which nothing can preempt the caller.
+const maxCachedRead = 512 << 10
+
+// ReadCached fills p, if the page cache has all those bytes.
+func (f *File) ReadCached(p []byte, offset int64) bool {
+	return len(p) <= maxCachedRead && f.try(offset, int64(len(p)), p)
+}
+
+// IsCached reports whether the page cache has some bytes, or is fetching them.
+func (f *File) IsCached(offset, size int64) bool { return f.try(offset, size, nil) }
+
+// try says no once the monitor is needed, so that the caller's ordinary call wakes it.
+func (f *File) try(offset, size int64, into []byte) (isCached bool) {
+	if size <= 0 || f.isUnsupported.Load() || needsMonitor() {
+		return false
+	}
+	r := cachedRange{offset: offset, size: size, into: into}
+	if f.raw.Control(r.try) != nil {
+		return false
+	}
+	if r.isUnsupported {
+		f.isUnsupported.Store(true)
+	}
+	return r.isCached
+}
+
+// A cachedRange is the arguments and the results of one try.
+type cachedRange struct {
+	offset, size int64
+	into         []byte // nil if the bytes are not wanted
+
+	isCached, isUnsupported bool
+}
