@@ -1,7 +1,6 @@
 package read
 
 import (
-	"cmp"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/reuse"
@@ -35,10 +34,9 @@ const (
 // straight to its place in the caller's frame. It gives up on any other series, and on any failure, and leaves the reader as if
 // it had not tried. So Reader.Piece alone has the rules for overlaps, deletions and damage, and both give the same pieces.
 type Joiner struct {
-	reader   *Reader
-	kind     stream.Kind
-	form     piece.Form
-	segments []*SegmentReader // in order of time
+	reader *Reader
+	kind   stream.Kind
+	form   piece.Form
 
 	fragments []segment.Fragment
 	// cursors has each fragment's. It is nil for one of a memtable, whose Chunk is then a place in fresh.
@@ -60,20 +58,19 @@ func (r *Reader) Joiner(kind stream.Kind) *Joiner {
 	}
 	j := idleJoiners.Take()
 	*j = Joiner{
-		reader: r, kind: kind, form: piece.Joined, segments: slices.Clone(r.Segments),
+		reader: r, kind: kind, form: piece.Joined,
 		fragments: slices.Grow(j.fragments[:0], maxFragments), cursors: j.cursors, fresh: j.fresh,
 	}
 	if kind == stream.Digest {
 		j.form = piece.Summarized
 	}
-	slices.SortFunc(j.segments, func(a, b *SegmentReader) int { return cmp.Compare(a.Times.Start, b.Times.Start) })
 	r.joiner = j
 	return j
 }
 
 func (j *Joiner) close() {
 	clear(j.cursors[:cap(j.cursors)])
-	j.reader, j.segments = nil, nil
+	j.reader = nil
 	idleJoiners.Put(j)
 }
 
@@ -112,7 +109,7 @@ func (j *Joiner) Append(batch *stream.Batch, row table.Row) bool {
 func (j *Joiner) gather(row table.Row) bool {
 	r := j.reader
 	j.fragments, j.cursors, j.fresh = j.fragments[:0], j.cursors[:0], j.fresh[:0]
-	for _, f := range j.segments {
+	for _, f := range r.Segments {
 		if !f.mayHold(row.Number) {
 			continue
 		}
@@ -131,6 +128,7 @@ func (j *Joiner) gather(row table.Row) bool {
 			}
 		}
 	}
+	j.sort()
 	for i := range j.fragments {
 		f := &j.fragments[i]
 		needsChunk := j.cursors[i] != nil && (j.form != piece.Summarized || r.span.Cuts(&f.Summary))
@@ -139,6 +137,16 @@ func (j *Joiner) gather(row table.Row) bool {
 		}
 	}
 	return len(j.fragments) < cap(j.fragments) // or some may be missing
+}
+
+// sort puts the fragments in order of time. They nearly always are, unless the series has late samples.
+func (j *Joiner) sort() {
+	for i := 1; i < len(j.fragments); i++ {
+		for k := i; k > 0 && j.fragments[k].MinTime < j.fragments[k-1].MinTime; k-- {
+			j.fragments[k], j.fragments[k-1] = j.fragments[k-1], j.fragments[k]
+			j.cursors[k], j.cursors[k-1] = j.cursors[k-1], j.cursors[k]
+		}
+	}
 }
 
 // gatherFresh adds the fragments of a memtable's layer. It trims and encodes them at once, since the layer has only one at hand.
