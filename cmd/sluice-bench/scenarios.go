@@ -29,14 +29,24 @@ func (r *runner) faults() *cobra.Command {
 	)
 	cmd := r.command("faults", "Hurt nodes during a full-speed export, and time the client's pauses", &s, func() error {
 		var roleErr, kindErr error
-		s.Roles, roleErr = among("--role", roles, topology.Storage, topology.Leaf, topology.Mid, topology.Root)
+		if s.InCluster {
+			r.config.Prepare = s.Prepare
+		}
+		if roles == nil && s.InCluster {
+			roles = []string{"storage", "worker"}
+		} else if roles == nil {
+			roles = []string{"storage", "leaf", "mid"}
+		}
+		s.Roles, roleErr = among("--role", roles, topology.Storage, topology.Leaf, topology.Mid, topology.Root, topology.Worker)
 		s.Kinds, kindErr = among("--fault", kinds, bench.Kill, bench.Stop, bench.Slow)
 		return errors.Join(roleErr, kindErr,
 			require(s.Count > 0, "--count must be 1 or more"),
 			require(s.From >= 0 && s.From < bench.LastFaultAt, "--from must be from 0 to below 0.9"),
 		)
 	})
-	cmd.Flags().StringSliceVar(&roles, "role", []string{"storage", "leaf", "mid"}, "`roles` to hurt: storage, leaf, mid, root")
+	cmd.Flags().StringSliceVar(&roles, "role", nil,
+		"`roles` to hurt: storage, leaf, mid, root, worker (default: all that carry the export, but the root)")
+	cmd.Flags().BoolVar(&s.InCluster, "in-cluster", false, "have the workers write the export as Parquet, to a sink")
 	cmd.Flags().StringSliceVar(&kinds, "fault", []string{"kill", "stop"}, "`kinds` of fault: kill, stop, or slow (a tenth of the speed, for a whole export)")
 	cmd.Flags().IntVar(&s.Count, "count", 50, "repeat the export until there have been this many faults")
 	cmd.Flags().Float64Var(&s.From, "from", 0.01, "`share` of each export that passes before its first fault")

@@ -2,9 +2,12 @@ package bench
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/dev/sink"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/transfer/export"
@@ -41,6 +45,18 @@ type Faults struct {
 	Interval, Hold time.Duration
 	// From is the share of each export that passes before its first fault.
 	From float64
+	// InCluster has the workers write the export to a sink. It needs Prepare.
+	InCluster bool
+}
+
+// Prepare starts the sink for InCluster, and makes it this process's store.
+func (Faults) Prepare(ctx context.Context, r *Rig) error {
+	environment, err := r.startSink(ctx)
+	for _, setting := range environment {
+		name, value, _ := strings.Cut(setting, "=")
+		err = errors.Join(err, os.Setenv(name, value))
+	}
+	return err
 }
 
 // LastFaultAt is the share of an export after which no fault comes, since buffers could hide it.
@@ -51,7 +67,7 @@ func (fs Faults) Run(ctx context.Context, r *Rig) (Figures, error) {
 	var calm *timeline
 	for range 2 { // the first run makes the links and fills the caches
 		calm = new(timeline)
-		if err := calm.record(ctx, r); err != nil {
+		if err := calm.record(ctx, r, fs.InCluster); err != nil {
 			return nil, err
 		}
 	}
@@ -77,7 +93,7 @@ func (fs Faults) Run(ctx context.Context, r *Rig) (Figures, error) {
 
 	// A second calm run shows how far the machine has drifted meanwhile.
 	calmAfter := new(timeline)
-	if err := calmAfter.record(ctx, r); err != nil {
+	if err := calmAfter.record(ctx, r, fs.InCluster); err != nil {
 		return nil, err
 	}
 
@@ -103,7 +119,7 @@ func (fs Faults) round(ctx context.Context, r *Rig) (*timeline, []faultSpan, err
 	var exporter sync.WaitGroup
 	exporter.Go(func() {
 		defer exportEnded()
-		exportErr = line.record(ctx, r)
+		exportErr = line.record(ctx, r, fs.InCluster)
 	})
 
 	for pause := time.Duration(0); timing.Sleep(running, pause); {
@@ -133,13 +149,18 @@ type timeline struct {
 	samples  atomic.Int64
 }
 
-func (t *timeline) record(ctx context.Context, r *Rig) error {
-	began := time.Now()
-	trailer, err := r.export(ctx, r.query(r.Match...), func(p export.Progress) {
+func (t *timeline) record(ctx context.Context, r *Rig, inCluster bool) error {
+	job := export.Job{Client: r.client, Query: r.query(r.Match...), Format: "none"}
+	if inCluster {
+		job.InCluster, job.Format, job.Out = true, "parquet", "s3://"+sink.Bucket+"/"+rand.Text()
+	}
+	job.Progress = func(p export.Progress) {
 		if p.Samples > t.samples.Swap(p.Samples) {
 			t.arrivals = append(t.arrivals, time.Now())
 		}
-	})
+	}
+	began := time.Now()
+	trailer, err := export.Run(ctx, job)
 	t.wall = time.Since(began)
 	if err != nil {
 		return err

@@ -73,7 +73,8 @@ func (n *Night) source(r *Rig) Remote {
 // Prepare loads a new cluster, unless the folder has one. Without --export-to, it also starts a sink.
 func (n *Night) Prepare(ctx context.Context, r *Rig) error {
 	if len(r.Spec.ExportTo) == 0 && !n.ThroughRoot {
-		if err := n.startSink(ctx, r); err != nil {
+		var err error
+		if n.sinkEnv, err = r.startSink(ctx); err != nil {
 			return err
 		}
 	}
@@ -87,7 +88,8 @@ func (n *Night) Prepare(ctx context.Context, r *Rig) error {
 	return err
 }
 
-func (n *Night) startSink(ctx context.Context, r *Rig) error {
+// startSink gives the cluster a store that drops what it gets, and returns the environment of that store's clients.
+func (r *Rig) startSink(ctx context.Context) (environment []string, _ error) {
 	port := "0"
 	if t, err := topology.Load(filepath.Join(r.Dir, cluster.TopologyFile)); err == nil && len(t.ExportTo) > 0 {
 		earlier, _ := url.Parse(t.ExportTo[0]) // Load has checked it
@@ -95,17 +97,16 @@ func (n *Night) startSink(ctx context.Context, r *Rig) error {
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:"+port)
 	if err != nil {
-		return fmt.Errorf("starting a sink, for want of --export-to: %w", err)
+		return nil, fmt.Errorf("starting a sink, for want of --export-to: %w", err)
 	}
 	server, endpoint := &http.Server{Handler: sink.New()}, "http://"+listener.Addr().String()
 	go func() { _ = server.Serve(listener) }() // an export notices a failure
 	r.closers = append(r.closers, server.Close)
 	r.Spec.ExportTo = []string{endpoint + "/" + sink.Bucket + "/"}
-	n.sinkEnv = []string{
+	return []string{
 		"AWS_ENDPOINT_URL=" + endpoint, "AWS_ENDPOINT_URL_S3=" + endpoint,
 		"AWS_ACCESS_KEY_ID=made", "AWS_SECRET_ACCESS_KEY=up", "AWS_EC2_METADATA_DISABLED=true",
-	}
-	return nil
+	}, nil
 }
 
 // Run times the first night, unless the cluster has had it, and then each of the parts.
