@@ -56,6 +56,7 @@ type batch struct {
 	buffers jobBuffers
 	records []byte
 	keys    int
+	slice   priority.Slice
 	done    chan error
 }
 
@@ -64,6 +65,7 @@ var idleBatches reuse.Pool[batch]
 func (p *pool) newBatch() *batch {
 	b := idleBatches.Take()
 	b.batchJob, b.records, b.keys, b.done = p.newJob(&b.buffers), b.records[:0], 0, make(chan error, 1)
+	b.slice = priority.Slice{}
 	p.batches = append(p.batches, b)
 	return b
 }
@@ -156,7 +158,7 @@ func (p *pool) start() (started bool, err error) {
 	}
 	b := p.filling
 	go func() {
-		priority.Yield() // a query with more than one batch is not small
+		b.slice.Check()
 		env := unlimited(p.checkStopped)
 		env.Sparse = p.env.Sparse
 		b.done <- fault.Contain(func() error { return b.compute(env, recordsIn(b.records)) })

@@ -7,9 +7,9 @@
 // A worker does nothing but bulk work, so [Lower] lowers the whole process. To lower only some threads of a Go program
 // is a trap, since every stop of the world waits for them.
 //
-// A storage node or a query server of the tree does both kinds of work. There the bulk work is cooperative: it calls
-// [Yield] a few thousand times a second, and so goes to the back of both queues. A stream that may turn out small
-// uses a [Slice], which begins to yield only once the stream has lasted longer than a small query does:
+// A storage node or a query server of the tree does both kinds of work. There the bulk work is cooperative: it yields
+// a few thousand times a second, and so goes to the back of both queues. A [Slice] times that. It begins to yield only
+// once its work has lasted longer than a small query does:
 //
 //	var slice priority.Slice
 //	for record := range records {
@@ -18,6 +18,6 @@
 //	}
 //
 // Two invariants hold. Bulk work always keeps a share of the cores, so it is slow and never stuck, and it ends soon
-// after a cancellation. And Yield does nothing unless a [Foreground] has seen such work lately, so an export
+// after a cancellation. And nothing yields unless a [Foreground] has seen such work lately, so an export
 // that runs alone pays nothing. journal/bulk-work-at-low-priority.md has the measurements.
 package priority

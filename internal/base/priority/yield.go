@@ -8,6 +8,8 @@ import (
 const (
 	// sliceTime is how long bulk work runs between two yields. A write meets a dozen such waits on its way.
 	sliceTime = 250 * time.Microsecond
+	// After a long wait the slice is longer, so that the work gets on even where busy programs would take every turn.
+	waitPerWork = 6
 	// headStart is how long a stream runs before it counts as bulk work.
 	headStart = 10 * time.Millisecond
 )
@@ -24,26 +26,21 @@ func IsYielding() bool {
 	return f != nil && f.Left() > 0
 }
 
-// Yield lets all other work go first that is ready, in this process and on this core. The caller should hold no lock.
-func Yield() {
-	if IsYielding() {
-		yield()
-	}
-}
-
 // A Slice times the yields of one goroutine's work. Its zero value is ready for work that may turn out small.
 type Slice struct {
 	ends time.Time
 }
 
-// Check yields if the work has used up its slice. It takes about 50 ns otherwise.
+// Check lets all other work that is ready go first, in this process and on this core, if the slice is used up.
+// It takes about 50 ns otherwise. The caller should hold no lock.
 func (s *Slice) Check() {
 	switch {
 	case !IsYielding():
 	case s.ends.IsZero():
 		s.ends = time.Now().Add(headStart)
 	case time.Until(s.ends) <= 0:
+		began := time.Now()
 		yield()
-		s.ends = time.Now().Add(sliceTime)
+		s.ends = time.Now().Add(min(max(sliceTime, time.Since(began)/waitPerWork), headStart))
 	}
 }

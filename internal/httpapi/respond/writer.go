@@ -21,6 +21,7 @@ const (
 
 // A Writer sends a streamed response, and fails once its reader has stalled for StallLimit.
 type Writer struct {
+	slice    priority.Slice
 	response http.ResponseWriter
 	control  *http.ResponseController
 	written  int64
@@ -49,9 +50,7 @@ func NewBulkWriter(w http.ResponseWriter, r *http.Request) *Writer {
 func (w *Writer) Write(p []byte) (int, error) {
 	total := 0
 	for part := range slices.Chunk(p, stallBytes) {
-		if w.written > stallBytes { // no small query's result is so large
-			priority.Yield()
-		}
+		w.slice.Check()
 		began := w.extend()
 		if w.request != nil {
 			gate.Expect(w.request, len(part))

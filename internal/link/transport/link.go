@@ -129,6 +129,7 @@ func (l *link) serve(plain net.Conn, first bool) {
 	go func() { l.fail(l.outbox.drain(l.ctx, conn, first, isSecure)) }()
 	counter := &countingReader{conn: conn, link: l}
 	r := newReader(counter, isSecure)
+	var slice priority.Slice
 	for {
 		h, err := r.header()
 		if err == nil {
@@ -144,7 +145,7 @@ func (l *link) serve(plain net.Conn, first bool) {
 			l.heard.Add(1)
 		}
 		if !first {
-			priority.Yield()
+			slice.Check()
 		}
 	}
 }

@@ -203,6 +203,7 @@ func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first, isSecure boo
 		o.mu.Unlock()
 	}
 	var batch []message
+	var slice priority.Slice
 	w := &writer{conn: conn, isSecure: isSecure}
 	for {
 		batch = o.take(batch[:0], w, first)
@@ -225,7 +226,7 @@ func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first, isSecure boo
 			return err
 		}
 		if !first {
-			priority.Yield()
+			slice.Check()
 		}
 	}
 }
