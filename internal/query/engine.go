@@ -59,7 +59,9 @@ type Engine struct {
 	health     *hedge.Health
 	watch      *watch
 	spareCores int
-	sweeps     *rate.Limiter
+	// isSweptByRoot says that this server's streams need no watch; see the function of that name.
+	isSweptByRoot bool
+	sweeps        *rate.Limiter
 	// turn picks the replicas that this server reads far ahead from. It stays, and so do the links to them.
 	turn              int
 	confirming        quorum.Server
@@ -90,6 +92,7 @@ func NewEngine(cfg Config) *Engine {
 		e.watch.start()
 	})
 	e.confirming = quorum.Server{Topology: cfg.Topology, Health: e.health}
+	e.isSweptByRoot = isSweptByRoot(cfg.Topology.Snapshot(), cfg.Self)
 	e.sweeps = rate.NewLimiter(1, sweepBurst)
 	e.queue = admission.NewQueue(cfg.Ledger, cfg.Topology.Snapshot().Nodes, cfg.SelectorBytes)
 	e.guests, e.tableTurn = admission.NewGuests(cfg.Ledger), semaphore.NewWeighted(1)

@@ -159,7 +159,7 @@ var mutations = map[string]mutation{
 	"an answer clears a stuck node":                   script("query/hedge/health.go", "h.clear(node, failed, silent) }", "h.clear(node, failed, silent, stuck) }", "turns"),
 	"a silent parent keeps its streams": {"link/transport/watch.go", "(*end)()", "_ = end",
 		here, "TestACancelledQueryIsFreedPastItsFrozenRoot", "still has"},
-	"each pause ends the same work": {"query/attempt.go", "if in.lostWork {", "if false {",
+	"each pause ends the same work": {"query/attempt.go", "if in.lostWork || ", "if ",
 		here, "TestWorkThatOutlastsTheTimeBetweenPausesIsLostOnlyOnce", "deadline"},
 	"a pause's losses are redone in turn": {"query/wait.go", "&& a.stream.Liveness().WasUnheard", "&& false",
 		here, "TestWorkThatOutlastsTheTimeBetweenPausesIsLostOnlyOnce", "deadline"},

@@ -121,6 +121,8 @@ type Poll struct {
 	// Signed has the URLs of parts with an MD5, by their numbers. Trailed is for the others.
 	Signed  map[int32]string `json:"signed,omitempty"`
 	Trailed []s3.Signature   `json:"trailed,omitempty"`
+	// Unwatch takes the task's Watched back, since silence has proved to be no sign of a frozen root or driver.
+	Unwatch bool `json:"unwatch,omitempty"`
 	// Sources, if set, replaces those of the task's Day.
 	Sources []string `json:"sources,omitempty"`
 	// ListBytes is how much of the list of series the driver has.

@@ -135,7 +135,8 @@ func (s *server) writeWatched(ctx context.Context, root *topology.Node, t task.T
 	if !t.Watched {
 		return s.write(ctx, root, t)
 	}
-	return transport.WhileCallerAnswers(ctx, func(ctx context.Context) (task.Outcome, error) { return s.write(ctx, root, t) })
+	isWatched := func() bool { return s.worker.IsWatched(t.ID) }
+	return transport.WhileCallerAnswers(ctx, isWatched, func(ctx context.Context) (task.Outcome, error) { return s.write(ctx, root, t) })
 }
 
 func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (task.Outcome, error) {

@@ -75,15 +75,20 @@ func (l *link) paused(code fault.Code) error {
 
 type linkKey struct{}
 
-// WhileCallerAnswers runs a part of a call's handler that holds much memory for long, and ends it if the caller falls silent.
-func WhileCallerAnswers[T any](ctx context.Context, work func(context.Context) (T, error)) (T, error) {
+// WhileCallerAnswers runs a part of a call's handler that holds much memory for long, and ends it if the caller falls silent
+// while isWatched holds.
+func WhileCallerAnswers[T any](ctx context.Context, isWatched func() bool, work func(context.Context) (T, error)) (T, error) {
 	l, isRemote := ctx.Value(linkKey{}).(*link)
 	if !isRemote {
 		return work(ctx)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer l.onSilence(func() { cancel(l.paused(fault.Unavailable)) })()
+	defer l.onSilence(func() {
+		if isWatched() {
+			cancel(l.paused(fault.Unavailable))
+		}
+	})()
 	answer, err := work(ctx)
 	if cause := context.Cause(ctx); err != nil && fault.ReasonOf(cause) == fault.CallerPaused {
 		err = cause

@@ -107,7 +107,7 @@ func (d *dispatcher) poll(ctx context.Context, stop context.CancelCauseFunc, wor
 	backoff, renewed := timing.Backoff{Min: pollPause, Max: task.PollWait}, time.Now()
 	for poll := (task.Poll{ID: work.task.ID}); ctx.Err() == nil; {
 		asked := time.Now()
-		poll.ListBytes = len(list)
+		poll.ListBytes, poll.Unwatch = len(list), d.schedule.lostWork.Load()
 		if work.sources != nil && asked.Sub(renewed) >= renewSourcesAfter {
 			poll.Sources, _ = work.sources(ctx) // the next poll tries again, until the task says that its URLs have expired
 		}

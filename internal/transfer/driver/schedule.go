@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -54,6 +55,9 @@ type schedule struct {
 	// heard is the last sign of life in an attempt that then failed.
 	heard    time.Time
 	recalled bool // since the last win
+	// lostWork says that an attempt has been ended for the silence of a root or of this driver, which were only slow. Busy
+	// cores or links would do that to attempt after attempt, so from then on none is watched. The polls read it too.
+	lostWork atomic.Bool
 	// These describe the attempts that have won.
 	durations []time.Duration
 	rates     []float64
@@ -82,8 +86,6 @@ type laneSchedule struct {
 	doubted *workerState
 	// patient says that the next file needs the whole wait for shards.
 	patient bool
-	// lostWork says that a pause of the root has ended an attempt at the next file. Later ones must outlast pauses.
-	lostWork bool
 }
 
 // An attempt is one worker's try at a lane's next file.
@@ -241,7 +243,7 @@ func (s *schedule) assign(now time.Time, suits func(*workerState) bool) *attempt
 }
 
 func (s *schedule) start(lane *laneSchedule, worker *workerState, now time.Time) *attempt {
-	a := &attempt{lane: lane, worker: worker, began: now, heard: now, watched: !lane.lostWork}
+	a := &attempt{lane: lane, worker: worker, began: now, heard: now, watched: !s.lostWork.Load()}
 	if !lane.patient {
 		a.givenUp = s.givenUp()
 	}
@@ -379,7 +381,7 @@ func (s *schedule) failed(a *attempt, err error, now time.Time) error {
 	}
 	switch {
 	case failure.Reason == fault.CallerPaused: // neither the worker nor the file is at fault
-		a.lane.lostWork = true
+		s.lostWork.Store(true)
 		s.excuse(a)
 		return nil
 	case errors.Is(err, fetch.ErrCutOff):

@@ -68,20 +68,20 @@ func TestAJobGivesUpOnlyWhenNoWorkerHasAnsweredForItsPatience(t *testing.T) {
 	}
 }
 
-func TestTheRootsPausesCostEachFileOneAttempt(t *testing.T) {
+func TestTheRootsPausesCostAJobOneAttempt(t *testing.T) {
 	paused := fault.New(fault.Unavailable, "the root was silent").Because(fault.CallerPaused)
 	s, now := newSchedule(fleet(2, 8, 1, 8), []int{0}, 1, 0), time.Unix(1, 0)
+	first := s.next(now)
+	first.written.Samples = 1
+	if err := s.failed(first, paused, now); !first.watched || err != nil || first.lane.breaks > 0 {
+		t.Fatalf("the file of %+v is blamed for the pause: %v", first, err)
+	}
 	for file := range 2 * maxBreaks {
-		first := s.next(now)
-		first.written.Samples = 1
-		if err := s.failed(first, paused, now); err != nil || first.lane.breaks > 0 {
-			t.Fatalf("file %d is blamed for the pause: %v", file, err)
+		next := s.next(now)
+		if next.watched || next.worker != first.worker {
+			t.Fatalf("file %d has the attempt %+v", file, next)
 		}
-		second := s.next(now)
-		if !first.watched || second.watched || second.worker != first.worker {
-			t.Fatalf("file %d has the attempts %+v and %+v", file, first, second)
-		}
-		s.won(second, nil, false, now)
+		s.won(next, nil, false, now)
 	}
 }
 

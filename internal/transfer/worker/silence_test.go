@@ -45,3 +45,24 @@ func TestAFrozenDriversTaskEndsWithinASecond(t *testing.T) {
 func TestAFrozenDriversRepeatedTaskEndsWithinASecond(t *testing.T) {
 	knownbug.Expect(t, "outlives its driver by 10s", func(t *testing.T) { freezeDriver(t, task.Task{ID: "1"}) })
 }
+
+func TestAPollCanMakeATaskOutlastSlowPolls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, ended := &Worker{Ledger: flow.NewLedger(1 << 30), Cores: 1}, make(chan error, 1)
+		go func() {
+			_, err := w.Run(t.Context(), task.Task{ID: "1", Watched: true}, nil, func(ctx context.Context, _ int64, _ func()) (Source, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			})
+			ended <- err
+		}()
+		synctest.Wait()
+		w.Poll(t.Context(), task.Poll{ID: "1", Unwatch: true})
+		if time.Sleep(5 * time.Second); len(ended) > 0 || w.IsWatched("1") {
+			t.Error("the task is still watched")
+		}
+		if err := <-ended; !fault.Is(err, fault.Unavailable) {
+			t.Errorf("without any further poll, it ends with %v", err)
+		}
+	})
+}
