@@ -21,6 +21,7 @@ const (
 	choose  = "query/hedge/choose.go"
 	reach   = "query/reachability.go"
 	reader  = "query/quorum/reader.go"
+	blocks  = "query/quorum/blocks.go"
 	recheck = "query/quorum/recheck.go"
 	pairing = "query/quorum/pairing.go"
 	third   = "query/quorum/tiebreak.go"
@@ -50,6 +51,16 @@ var mutations = map[string]mutation{
 	"an input repeats a millisecond": slip("query/input.go", "in", -1, " follows "),
 	"a pump skips a millisecond":     slip("link/feed/pump.go", "p", 1, "wrong answer"),
 	"a pump repeats a millisecond":   slip("link/feed/pump.go", "p", -1, " follows "),
+	"a block's hash is not compared": {blocks, "seen != want ||", "seen.Pieces != want.Pieces ||",
+		here, "TestABlockHidesNoDifference", "wrong answer"},
+	"a block's hash leaves out the key": {"model/stream/block.go", "r[atCount:r.keyEnd()]", "r[atCount:HeaderBytes]",
+		here, "TestABlockHidesNoDifference", "wrong answer"},
+	"the copies of a block's first pieces are lost": {blocks, "c.copies, c.seen = c.held.Bytes,", "c.copies, c.seen = nil,",
+		here, "TestAWitnessSendsLittleAcrossSites", "wrong answer"},
+	"a witness never sends blocks": {reader, "req.BlocksAfter = q.plainDigests", "req.BlocksAfter = 0",
+		here, "TestAWitnessSendsLittleAcrossSites", "sent too much"},
+	"the ends of witnesses answer a roll call": {"query/rollcall.go", "r.rollCall.excused++", "_ = a",
+		here, "TestOverloadIsNoLostMachine", "late nodes were blamed"},
 	"a witness confirms itself": {reader, "case !q.data.Node().Is(second.Node()):", "case true:",
 		here, "TestTheDataMovesOntoTheWitness", "want"},
 	"a replica that has missed an edit is believed": {reader,

@@ -30,6 +30,9 @@ func TestAPieceAgreesOnlyWithItsOwnDigest(t *testing.T) {
 
 func FuzzCut(f *testing.F) {
 	f.Add([]byte(stream.AppendGap(stream.AppendPiece(nil, key, summary, []byte("chunk")), 7, series.Cursor{})))
+	var blocks stream.BlockWriter
+	blocks.Add(stream.AppendDigest(nil, key, summary))
+	f.Add([]byte(blocks.AppendBlocks(nil)))
 	f.Fuzz(func(t *testing.T, records []byte) {
 		first, rest, err := stream.Cut(records)
 		if err != nil {
@@ -40,6 +43,9 @@ func FuzzCut(f *testing.F) {
 		}
 		if first.Kind() == stream.Gap {
 			first.Shard()
+		}
+		for list := first.Blocks(); first.Kind() == stream.Blocks && len(list) > 0; {
+			_, list = list.Cut()
 		}
 	})
 }
