@@ -58,7 +58,7 @@ func (c *Client) change(ctx context.Context, try func(tries *attempts, name stri
 			unanswered = true
 		}
 		if err == nil && unanswered {
-			err = c.withdraw(ctx, &attempts{client: c, index: tries.index}, name)
+			err = c.withdraw(ctx, &attempts{client: c, index: tries.index, order: tries.order}, name)
 		}
 		if err != nil && unanswered {
 			return fault.New(fault.From(err).Code,
