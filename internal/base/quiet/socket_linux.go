@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -34,6 +35,11 @@ type rawSocket struct {
 	raw syscall.RawConn
 	in  reading
 	out writing
+
+	// mu guards these, since TLS sends its alerts from any goroutine.
+	mu        sync.Mutex
+	isEager   bool
+	unwritten []byte
 }
 
 type reading struct {
@@ -76,6 +82,7 @@ type writing struct {
 	try    func(fd uintptr) bool
 	rest   net.Buffers
 	errno  syscall.Errno
+	waits  bool // for room in the socket
 	vector [4]unix.Iovec
 	single [1][]byte // the parts of a Write
 }
@@ -96,15 +103,52 @@ func (s *rawSocket) Write(p []byte) (int, error) {
 
 func (s *rawSocket) WriteBuffers(parts *net.Buffers) error {
 	KeepMonitorAwake()
-	w := &s.out
-	w.rest, w.errno = *parts, 0
-	err := s.raw.Write(w.try)
-	w.rest = nil
-	clear(w.vector[:])
-	if err == nil && w.errno != 0 {
-		return os.NewSyscallError("writev", w.errno)
+	s.mu.Lock()
+	if !s.isEager {
+		s.mu.Unlock()
+		_, err := s.write(*parts, true)
+		return err
+	}
+	defer s.mu.Unlock()
+	rest, err := *parts, error(nil)
+	if len(s.unwritten) == 0 {
+		rest, err = s.write(rest, false)
+	}
+	for _, part := range rest {
+		s.unwritten = append(s.unwritten, part...)
 	}
 	return err
+}
+
+func (s *rawSocket) beginEager() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isEager = true
+}
+
+func (s *rawSocket) endEager() (rest []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	rest, s.unwritten, s.isEager = s.unwritten, nil, false
+	return rest
+}
+
+func (s *rawSocket) writeRest(rest []byte) error {
+	_, err := s.Conn.Write(rest)
+	return err
+}
+
+// write returns what is left of parts, which is nothing if it waits.
+func (s *rawSocket) write(parts net.Buffers, waits bool) (rest net.Buffers, err error) {
+	w := &s.out
+	w.rest, w.errno, w.waits = parts, 0, waits
+	err = s.raw.Write(w.try)
+	rest, w.rest = w.rest, nil
+	clear(w.vector[:])
+	if err == nil && w.errno != 0 && w.errno != unix.EAGAIN {
+		err = os.NewSyscallError("writev", w.errno)
+	}
+	return rest, err
 }
 
 func (w *writing) write(fd uintptr) (done bool) {
@@ -116,7 +160,7 @@ func (w *writing) write(fd uintptr) (done bool) {
 		}
 		n, errno := transfer(unix.SYS_WRITEV, fd, unsafe.Pointer(&vector[0]), len(vector))
 		if w.errno = errno; errno != 0 {
-			return errno != unix.EAGAIN
+			return errno != unix.EAGAIN || !w.waits
 		}
 		w.advance(n)
 	}

@@ -123,7 +123,7 @@ func (p *Pump) Run(req stream.Request, open Opener) error {
 	p.rest.After = req.After.Clone()
 	err := fault.Contain(func() error { return p.run(open) }) // so that the source is closed in any case
 	p.closeSource()
-	if link, ok := p.out.(*transport.Outbound); ok && err == nil && !p.started {
+	if link, ok := p.out.(*transport.Outbound); ok && err == nil && p.copier.isIdle() {
 		link.ExpectEnd()
 	}
 	p.Flush() // what came before a failure is right, and need not be read again

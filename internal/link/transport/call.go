@@ -38,7 +38,7 @@ func (n *Network) Call(ctx context.Context, to *topology.Node, method string, re
 	l.add(id, c)
 	defer l.remove(id)
 	h := header{kind: kindCall, id: id, a: uint32(len(method))}
-	l.outbox.put(message{header: h, prefix: method, payload: request})
+	l.sendOwn(message{header: h, prefix: method, payload: request})
 	select {
 	case r := <-c:
 		if r.err != nil && l.isUnsent(id) {
@@ -172,5 +172,5 @@ func (l *link) reply(id uint64, answer []byte, err error, memory *flow.Reservati
 	if err != nil {
 		m.a, m.payload = 1, encodeError(err, l.network.cfg.Self.Name)
 	}
-	l.outbox.put(m)
+	l.sendOwn(m)
 }

@@ -207,6 +207,16 @@ func (l *link) send(k kind, id uint64, a, b int) {
 	l.outbox.put(message{header: header{kind: k, id: id, a: uint32(a), b: uint32(b)}})
 }
 
+// sendOwn sends a message from a goroutine that may spend the time to write it. But on a shared link, a small
+// message is better queued, so that it leaves in one write with others.
+func (l *link) sendOwn(m message) {
+	if len(m.payload) <= smallPayload && l.isShared() {
+		l.outbox.put(m)
+	} else {
+		l.outbox.putNow(m)
+	}
+}
+
 // newID returns an id for an exchange that this side begins.
 func (l *link) newID() uint64 {
 	l.mu.Lock()

@@ -62,7 +62,7 @@ func (out *Outbound) Send(frame *flow.Buffer, starved time.Duration) {
 	}
 	m := message{header: h, payload: frame.Bytes, frame: frame, credit: out.credit}
 	if !out.isEnding || !out.link.outbox.putWithNext(m) {
-		out.link.outbox.put(m)
+		out.link.sendOwn(m)
 	}
 	out.frames++
 }
@@ -174,5 +174,5 @@ func (out *Outbound) end(err error) {
 	}
 	payload := encodeError(err, out.link.network.cfg.Self.Name)
 	h := header{kind: kindEnd, id: out.id, a: out.frames, b: out.sparse.Load()}
-	out.link.outbox.put(message{header: h, payload: payload})
+	out.link.sendOwn(message{header: h, payload: payload})
 }

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"net"
 	"runtime"
 	"slices"
 	"sync"
@@ -21,6 +20,9 @@ const (
 
 // An outbox queues a link's messages. Its size needs no limit of its own: each
 // payload is paid for by its sender's reservation until it is finished or withdrawn.
+//
+// Each connection has a goroutine that drains the queue, and may wait for the peer. On a link that is mostly idle,
+// waking that goroutine costs more than the write. So a sender may also write for itself, with putNow.
 type outbox struct {
 	ledger                         *flow.Ledger
 	wakeFirst, wakeStripe, wakeAny chan struct{}
@@ -32,6 +34,8 @@ type outbox struct {
 	// bulk travels on whichever connection is free. While bulk work yields, that is a stripe if there is one.
 	bulk      []message
 	hasStripe bool
+	// eager is the first connection's writer, if its socket allows putNow.
+	eager *writer
 	// writing has the payloads that a connection has taken, and not yet written.
 	writing []writing
 	// due is when the held messages among urgent must leave. It is zero if there are none.
@@ -58,6 +62,11 @@ func newOutbox(ledger *flow.Ledger) *outbox {
 func (o *outbox) put(m message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.queue(m)
+}
+
+// queue needs o.mu.
+func (o *outbox) queue(m message) {
 	switch {
 	case o.closed:
 		m.finish()
@@ -68,6 +77,32 @@ func (o *outbox) put(m message) {
 		o.bulk = append(o.bulk, m)
 		flow.Signal(o.wakeAny)
 	}
+}
+
+// putNow is put for a sender that holds no lock. If the connection is free, the sender writes m and what waits before it.
+// It never waits for the peer: the connection's goroutine gets what the socket has no room for. Nothing pays for that copy,
+// so it is a batch at most, as below TLS. A link with stripes carries so much that its sender has better things to do.
+func (o *outbox) putNow(m message) {
+	o.mu.Lock()
+	w := o.eager
+	if o.closed || w == nil || w.isBusy || o.hasStripe || len(o.bulk) > 0 || o.urgentBytes()+len(m.payload) > batchBytes {
+		o.queue(m)
+		o.mu.Unlock()
+		return
+	}
+	o.urgent = append(o.urgent, m)
+	batch := o.fill(w, true)
+	o.mu.Unlock()
+	w.rest, w.err = w.write(batch, true)
+	o.finish(w)
+}
+
+// urgentBytes stops counting once it has passed batchBytes. It needs o.mu.
+func (o *outbox) urgentBytes() (size int) {
+	for i := 0; i < len(o.urgent) && size <= batchBytes; i++ {
+		size += headerBytes + len(o.urgent[i].payload)
+	}
+	return size
 }
 
 // putWithin queues a small message that leaves with the next one, or after delay.
@@ -84,12 +119,16 @@ func (o *outbox) putWithin(m message, delay time.Duration) {
 	}
 }
 
-// putWithNext queues a small frame to leave with the next message, and counts it as sent. Nothing
+// putWithNext queues a frame to leave with the next message, and counts it as sent. Nothing
 // pays for it meanwhile, so it refuses unless the connection is free, and the frame fits its next batch.
 func (o *outbox) putWithNext(m message) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.closed || cap(m.payload) > smallPayload || len(o.writing)+len(o.bulk) > 0 || len(o.urgent) >= batchBytes/smallPayload {
+	isFree := len(o.writing)+len(o.bulk) == 0 && len(o.urgent) < batchBytes/smallPayload
+	if cap(m.payload) > smallPayload { // which would hold up others
+		isFree = isFree && len(o.urgent) == 0 && !o.hasStripe && o.eager != nil && !o.eager.isBusy
+	}
+	if o.closed || !isFree || cap(m.payload) > batchBytes {
 		return false
 	}
 	m.credit.Sent(m.frame)
@@ -135,10 +174,20 @@ func (o *outbox) close() {
 	o.closed, o.urgent, o.bulk = true, nil, nil
 }
 
-// take moves w's next batch to dst: urgent messages, then at most one large one.
-func (o *outbox) take(dst []message, w *writer, first bool) []message {
+// take makes w its goroutine's, unless a sender is writing with it, or there is nothing to do.
+func (o *outbox) take(w *writer, first bool) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if w.isHandedOver {
+		w.isHandedOver = false
+		return true
+	}
+	return !w.isBusy && len(o.fill(w, first)) > 0
+}
+
+// fill gives w its next batch: urgent messages, then at most one large one. It needs o.mu.
+func (o *outbox) fill(w *writer, first bool) []message {
+	dst := w.batch[:0]
 	if first {
 		n := 0
 		for size := 0; n < len(o.urgent) && size < batchBytes; n++ {
@@ -165,6 +214,7 @@ func (o *outbox) take(dst []message, w *writer, first bool) []message {
 			o.writing = append(o.writing, writing{by: w, id: m.id, bytes: cap(m.payload)})
 		}
 	}
+	w.batch, w.isBusy = dst, len(dst) > 0
 	return dst
 }
 
@@ -175,39 +225,41 @@ func (o *outbox) beginsWithCall() bool {
 	return len(o.urgent) > 0 && (o.urgent[0].kind == kindCall || o.urgent[0].kind == kindReply)
 }
 
-// finish lets go of a batch that w has written, or has failed to.
-func (o *outbox) finish(batch []message, w *writer) {
+// finish lets go of the batch that w has written, or has failed to. What a sender has left undone goes to w's goroutine.
+func (o *outbox) finish(w *writer) {
 	o.mu.Lock()
+	defer o.mu.Unlock()
+	for i := range w.batch {
+		w.batch[i].finish()
+	}
+	clear(w.batch)
+	w.batch = w.batch[:0]
 	o.writing = slices.DeleteFunc(o.writing, func(done writing) bool {
 		if done.by == w {
 			done.charge.Release()
 		}
 		return done.by == w
 	})
-	o.mu.Unlock()
-	for i := range batch {
-		batch[i].finish()
+	w.isHandedOver = len(w.rest) > 0 || w.err != nil
+	if w.isBusy = w.isHandedOver; w == o.eager && (w.isHandedOver || len(o.urgent)+len(o.bulk) > 0) {
+		flow.Signal(o.wakeFirst)
 	}
-	clear(batch)
 }
 
 // drain writes messages to conn until that fails or ctx ends.
 func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first, isSecure bool) error {
-	var wakeFirst, wakeStripe <-chan struct{}
-	if first {
-		wakeFirst = o.wakeFirst
-	} else {
-		wakeStripe = o.wakeStripe
-		o.mu.Lock()
-		o.hasStripe = true
-		o.mu.Unlock()
-	}
-	var batch []message
 	var slice priority.Slice
 	w := &writer{conn: conn, isSecure: isSecure}
+	var wakeFirst, wakeStripe <-chan struct{}
+	o.mu.Lock()
+	if !first {
+		wakeStripe, o.hasStripe = o.wakeStripe, true
+	} else if wakeFirst, w.eager = o.wakeFirst, quiet.NewEagerWriter(conn); w.eager != nil {
+		o.eager = w
+	}
+	o.mu.Unlock()
 	for {
-		batch = o.take(batch[:0], w, first)
-		if len(batch) == 0 {
+		if !o.take(w, first) {
 			select {
 			case <-wakeFirst:
 				if !o.beginsWithCall() {
@@ -220,51 +272,12 @@ func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first, isSecure boo
 			}
 			continue
 		}
-		err := w.write(batch)
-		o.finish(batch, w)
-		if err != nil {
+		err := w.flush()
+		if o.finish(w); err != nil {
 			return err
 		}
 		if !first {
 			slice.Check()
 		}
 	}
-}
-
-// A writer puts messages on one connection.
-type writer struct {
-	conn     quiet.Conn
-	isSecure bool
-	parts    net.Buffers
-	space    [4][]byte // for parts
-}
-
-// write sends a batch in one system call, copying only its small payloads.
-func (w *writer) write(batch []message) error {
-	size := 0
-	for i := range batch {
-		size += headerBytes + len(batch[i].prefix)
-		if n := len(batch[i].payload); n <= smallPayload {
-			size += n
-		}
-	}
-	scratch := flow.NewBuffer(size)
-	defer scratch.Release()
-
-	parts, rest := w.space[:0], scratch.Bytes
-	for i := range batch {
-		m := &batch[i]
-		rest = m.appendHead(rest, w.isSecure)
-		if len(m.payload) <= smallPayload {
-			rest = append(rest, m.payload...)
-			continue
-		}
-		parts, rest = append(parts, rest, m.payload), rest[len(rest):]
-	}
-	if len(rest) > 0 {
-		parts = append(parts, rest)
-	}
-	defer clear(w.space[:])
-	w.parts = parts
-	return w.conn.WriteBuffers(&w.parts)
 }
