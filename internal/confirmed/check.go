@@ -76,7 +76,7 @@ func showToAnyReplica(ctx context.Context, network wire.Network, t *topology.Top
 
 // inTurn counts through a shard's replicas, beginning with the one that usually leads.
 func inTurn(t *topology.Topology, shard, turn int) *topology.Node {
-	return t.Replicas(shard)[(topology.FirstChoice(shard)+turn)%topology.Replicas]
+	return t.Replicas(shard)[(t.UsualLeader(shard)+turn)%topology.Replicas]
 }
 
 func show(ctx context.Context, network wire.Network, replica *topology.Node, shard int, floor stream.Entry) error {

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/lineage"
+	"kestrelgrid.example/sluice/internal/storage/notary"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
@@ -38,10 +39,11 @@ func newPlacerClient(n *node) *placer.Client {
 	return placers
 }
 
-// A tenancy is what every storage node does, with or without a replica: it helps to keep the map, and takes the seat
-// that the map gives it.
+// A tenancy is what every storage node does, with or without a replica: it helps to keep the map, serves as a notary,
+// and takes the seat that the map gives it.
 type tenancy struct {
 	placer *placer.Placer
+	notary *notary.Server
 	tenant *heal.Tenant
 	// next is the seat that the node is to have, once it has ended its run for that.
 	next    *topology.Seat
@@ -72,6 +74,7 @@ func openTenancy(n *node, placers *placer.Client, r *replica.Replica) (*tenancy,
 		stop()
 		return nil, err
 	}
+	t.notary = notary.Serve(n.network, vfs.Default, n.Self.DataDir)
 	scheduler := &heal.Scheduler{Spreader: spreader, Placer: t.placer, Log: n.Log}
 	n.metrics.MustRegister(t.placer, scheduler)
 	spreader.Register()
@@ -91,6 +94,7 @@ func (t *tenancy) close(closeReplica func() error) error {
 	t.stop()
 	t.workers.Wait()
 	t.placer.Close()
+	t.notary.Close()
 	if err := closeReplica(); err != nil || t.next == nil {
 		return err
 	}

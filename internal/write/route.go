@@ -112,7 +112,7 @@ func (c *call) firstContact(ctx context.Context) {
 			}
 		}
 	}()
-	replica := topology.FirstChoice(c.shard.number)
+	replica := c.server.cfg.Topology.Snapshot().UsualLeader(c.shard.number)
 	for range 2 {
 		reply, err := c.locate(ctx, replica)
 		if err != nil {

@@ -53,12 +53,13 @@ func (m *Map) Out(shard int) int {
 
 // An Update is what a node asks to have changed in the map. Repeating one is harmless.
 type Update struct {
-	// Shard is the one whose row Voids, Report, Record and Lineage change.
+	// Shard is the one whose row Voids, Report, Record, Appoints and Lineage change.
 	Shard int
 	// Voids raises the row's revision.
-	Voids  bool
-	Report *Report
-	Record *Record
+	Voids    bool
+	Report   *Report
+	Record   *Record
+	Appoints *Appointing
 	// Lineage raises the row's.
 	Lineage Lineage
 	Cut     *Cut
@@ -74,7 +75,7 @@ func (m *Map) Apply(u Update) {
 	if u.Cut != nil {
 		m.recordCut(*u.Cut)
 	}
-	if !u.Voids && u.Report == nil && u.Record == nil && u.Lineage == (Lineage{}) {
+	if !u.Voids && u.Report == nil && u.Record == nil && u.Appoints == nil && u.Lineage == (Lineage{}) {
 		return
 	}
 	row := m.Rows[u.Shard]
@@ -92,6 +93,9 @@ func (m *Map) Apply(u Update) {
 		if _, hasMoved := m.Layout.SeatedAt[u.Shard]; hasMoved { // a reseed's seats hold, whatever its term
 			m.Relayout(func(l *topology.Layout) { l.SeatedAt[u.Shard] = row.seating() })
 		}
+	}
+	if u.Appoints != nil {
+		row.appoint(*u.Appoints)
 	}
 	row.Lineage = row.Lineage.With(u.Lineage)
 	m.setRow(u.Shard, row)

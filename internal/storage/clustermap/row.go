@@ -16,6 +16,8 @@ type Row struct {
 	Lineage  Lineage `json:",omitzero"`
 	// Incarnations are those of the Cut that began the shard, if one did.
 	Incarnations [topology.Replicas]uint64 `json:",omitzero"`
+	// Appointments name the notaries of its replicas, the latest last. The slice is never changed.
+	Appointments []Appointment `json:",omitempty"`
 }
 
 // A Lineage holds a shard's times for package lineage, in milliseconds. Each is 0 for never, and only rises.

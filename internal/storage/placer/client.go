@@ -88,13 +88,21 @@ func (c *Client) ask(ctx context.Context, name string, req Request) (Reply, erro
 
 // order returns whom to ask. Any node can serve that has ever kept the map, or knows who has.
 // All clients prefer the same, so that they share its rounds.
-func (c *Client) order() (names []string) {
+func (c *Client) order() []string {
+	names := c.usualOrder()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.standIn == "" || time.Since(c.since) >= retryAfter {
+		return names
+	}
+	return append([]string{c.standIn}, slices.DeleteFunc(names, func(name string) bool { return name == c.standIn })...)
+}
+
+// usualOrder is order, but forgets that a placer has lately stood in for the first.
+func (c *Client) usualOrder() (names []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t := c.Topology.Snapshot()
-	if c.standIn != "" && time.Since(c.since) < retryAfter {
-		names = append(names, c.standIn)
-	}
 	candidates := slices.Concat(c.placers, c.hints, founders(t))
 	for _, root := range t.Tier(t.Height()) {
 		candidates = append(candidates, root.Name)
@@ -139,10 +147,12 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 	first := names[0]
 	known := c.Topology.Snapshot().Layout()
 	req.Layout, req.AddedSum = known.Revision, known.AddedSum
-	if t := c.Topology.Snapshot(); req.Detours && req.Shard < t.Shards {
-		slices.SortStableFunc(names, func(a, b string) int { return nearness(t, a, req.Shard) - nearness(t, b, req.Shard) })
+	t := c.Topology.Snapshot()
+	if len(t.Sites) > 0 && req.Absent != nil { // the placer that has stood in may have done so for a site that is back
+		names = c.usualOrder()
 	}
-	answers, silent := make(chan answer, len(names)), make(chan struct{}, len(names))
+	names = req.inOrder(t, names)
+	answers, silent := make(chan answer, len(names)), make(chan string, len(names))
 	var failure error = fault.New(fault.Unavailable, "no placer answers")
 	isUnfounded := false
 	for pending := 0; (len(names) > 0 || pending > 0) && ctx.Err() == nil; {
@@ -171,7 +181,11 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 			case fault.NoMap:
 				failure, isUnfounded = fault.New(fault.Unavailable, "%v", a.err).Because(fault.MapWaits), true
 			}
-		case <-silent:
+		case name := <-silent:
+			if len(t.Sites) > 0 { // it is that site which is dark, and the other may be back
+				req.Absent = t.Node(name)
+				names = req.inOrder(t, slices.DeleteFunc(c.usualOrder(), func(name string) bool { return !slices.Contains(names, name) }))
+			}
 		case <-ctx.Done():
 		}
 	}
@@ -181,13 +195,30 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 	return Reply{}, failure
 }
 
-// nearness is 2 for a replica of the shard, 1 for another node on the machine of one, and otherwise 0.
-func nearness(t *topology.Topology, name string, shard int) int {
-	node, replicas := t.Node(name), t.Replicas(shard)
+// inOrder sorts nodes by the doubt about them.
+func (req Request) inOrder(t *topology.Topology, names []string) []string {
+	slices.SortStableFunc(names, func(a, b string) int { return req.doubt(t, t.Node(a)) - req.doubt(t, t.Node(b)) })
+	return names
+}
+
+// doubt says how likely a node is to be slow or absent.
+//
+// Without sites, it is 2 for a replica of a shard in trouble, and 1 for another node on the machine of one. With sites,
+// all shards are in trouble at once. They must then agree on a placer, since rounds at several overtake each other.
+// So each avoids only the site that it misses.
+func (req Request) doubt(t *topology.Topology, node *topology.Node) int {
 	switch {
+	case node == nil:
+		return 0
+	case len(t.Sites) > 0 && req.Absent != nil && node.Rack == req.Absent.Rack:
+		return 1
+	case len(t.Sites) > 0, !req.Detours, req.Shard >= t.Shards:
+		return 0
+	}
+	switch replicas := t.Replicas(req.Shard); {
 	case slices.ContainsFunc(replicas[:], node.Is):
 		return 2
-	case node != nil && slices.ContainsFunc(replicas[:], func(r *topology.Node) bool { return r.Host() == node.Host() }):
+	case slices.ContainsFunc(replicas[:], func(r *topology.Node) bool { return r.Host() == node.Host() }):
 		return 1
 	default:
 		return 0
@@ -201,21 +232,28 @@ type answer struct {
 }
 
 // watch asks one node, and tells once if that falls silent before it has answered.
-func (c *Client) watch(ctx context.Context, name string, req Request, answers chan<- answer, silent chan<- struct{}) {
+func (c *Client) watch(ctx context.Context, name string, req Request, answers chan<- answer, silent chan<- string) {
 	pending, answered := context.WithCancel(ctx)
 	defer answered()
 	go func() {
-		for wait := c.firstPingAfter(req); c.localNamed(name) == nil && timing.Sleep(pending, wait); wait = pingEvery {
-			ctx, cancel := context.WithTimeout(pending, callTimeout)
-			_, err := call[struct{}](ctx, c.Network, c.Topology, name, pingCall, struct{}{})
-			if cancel(); err != nil && pending.Err() == nil {
-				silent <- struct{}{}
-				return
-			}
+		if c.localNamed(name) == nil && c.awaitSilence(pending, name, c.firstPingAfter(req)) {
+			silent <- name
 		}
 	}()
 	reply, err := c.ask(ctx, name, req)
 	answers <- answer{reply, name, err}
+}
+
+// awaitSilence pings a node, first after a wait. It returns true once a ping fails, and false once ctx ends.
+func (c *Client) awaitSilence(ctx context.Context, name string, wait time.Duration) bool {
+	for ; timing.Sleep(ctx, wait); wait = pingEvery {
+		pinging, cancel := context.WithTimeout(ctx, callTimeout)
+		_, err := call[struct{}](pinging, c.Network, c.Topology, name, pingCall, struct{}{})
+		if cancel(); err != nil && ctx.Err() == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Client) firstPingAfter(req Request) time.Duration {

@@ -211,6 +211,8 @@ func (m members) Prepare(ctx context.Context, name string, ballot, have register
 	if name == m.cfg.Self.Name {
 		return m.prepareHere(ballot, have)
 	}
+	ctx, done := m.whileAlive(ctx, name)
+	defer done()
 	return call[register.Promise](ctx, m.cfg.Network, m.cfg.Topology, name, prepareCall, prepareRequest{ballot, have})
 }
 
@@ -219,12 +221,27 @@ func (m members) Accept(ctx context.Context, name string, v register.Value) erro
 	if name == m.cfg.Self.Name {
 		err = m.acceptHere(v)
 	} else {
+		ctx, done := m.whileAlive(ctx, name)
+		defer done()
 		_, err = call[struct{}](ctx, m.cfg.Network, m.cfg.Topology, name, acceptCall, v)
 	}
 	if fault.ReasonOf(err) == fault.Overtaken {
 		return register.ErrOvertaken
 	}
 	return err
+}
+
+// whileAlive returns a context that ends if a member falls silent. A step of a round waits long for slow disks. With sites,
+// a third of the members may lose power in the middle of one, and every shard would wait as long.
+func (m members) whileAlive(ctx context.Context, name string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	if len(m.Topology.Snapshot().Sites) > 0 {
+		go func() {
+			defer cancel()
+			m.awaitSilence(ctx, name, pingEvery)
+		}()
+	}
+	return ctx, cancel
 }
 
 // prepareHere also fails a mere question while the disk does, so that the node is replaced like a silent one.
@@ -388,10 +405,25 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 		if o.placers, o.former, o.round = v.Members, v.Former, v.Ballot; !errors.Is(err, register.ErrOvertaken) || attempt == attempts {
 			return o, err
 		}
-		if !timing.Sleep(ctx, pauseAfter(attempt, time.Since(began), p.cfg.Random())) {
+		if !p.yield(ctx, accepted.Ballot, pauseAfter(attempt, time.Since(began), p.cfg.Random())) {
 			return o, ctx.Err()
 		}
 	}
+}
+
+// warmRound is about the time of a round among placers that are sure, in sites that are far apart.
+const warmRound = 150 * time.Millisecond
+
+// yield pauses for a rival's round, and reports whether ctx is still live. A long pause follows a round that has waited
+// for a dark site. It ends early once the rival has replaced the value from before, since the rounds after that are quick.
+func (p *Placer) yield(ctx context.Context, before register.Ballot, pause time.Duration) bool {
+	hasSites := len(p.Topology.Snapshot().Sites) > 0
+	for ; hasSites && pause > 2*warmRound && timing.Sleep(ctx, warmRound); pause -= warmRound {
+		if now, _ := p.member.Accepted(); now.Ballot != before {
+			return timing.Sleep(ctx, time.Duration(p.cfg.Random()%uint64(warmRound)))
+		}
+	}
+	return timing.Sleep(ctx, pause)
 }
 
 // pauseAfter returns how long to wait after an attempt that was overtaken. The first failure usually only shows the

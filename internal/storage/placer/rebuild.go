@@ -67,6 +67,7 @@ func (p *Placer) Rebuild(ctx context.Context, keep string, reports func() ([]Req
 	p.seizeTurn(err)
 	defer func() { <-p.turn }()
 	o, err := p.changeInTurn(ctx, force, func(m *clustermap.Map) {
+		m.ForgetAppointments()
 		if force.Keep != nil { // the reports may be from the replicas of the other line
 			m.PreferMarks()
 			return

@@ -14,6 +14,8 @@ type Request struct {
 	Report *clustermap.Report `json:",omitzero"`
 	Record *clustermap.Record `json:",omitzero"`
 	Cut    *clustermap.Cut    `json:",omitzero"`
+	// Appoints is about the asker's notaries. Placers of release 94bc2de8 ignore it.
+	Appoints *clustermap.Appointing `json:",omitzero"`
 	// Upgrades asks whether the shard may go on to version 5. It may as soon as the map exists.
 	Upgrades bool `json:",omitzero"`
 	// Spare is one that may be new to the cluster.
@@ -26,6 +28,8 @@ type Request struct {
 	Tokens TokenExchange `json:",omitzero"`
 	// Detours says that one of the shard's machines may be slow or absent, so that the client asks those last.
 	Detours bool `json:"-"`
+	// Absent is a replica of the shard that does not answer, if one is known. With sites, its whole site may be dark.
+	Absent *topology.Node `json:"-"`
 	// InCrowd says that every storage node may be asking the same now, so that a placer's silence means little at first.
 	InCrowd bool `json:"-"`
 }
@@ -53,5 +57,6 @@ func (req Request) applyTo(m *clustermap.Map) {
 	}
 	m.Apply(clustermap.Update{
 		Shard: req.Shard, Voids: req.Voids, Report: req.Report, Record: req.Record, Lineage: req.Lineage, Cut: req.Cut, Spare: req.Spare,
+		Appoints: req.Appoints,
 	})
 }

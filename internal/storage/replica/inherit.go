@@ -53,7 +53,8 @@ func inherit(s *session) {
 	default:
 		s.cfg.Log.Info("the shard has been split off", "series", s.store.Load().Residue())
 		s.node.Inherit(inheritance.Birth, inheritance.From, inheritance.Leaps, inheritance.IsSure)
-		if s.mapSync.Mark = inheritance.Birth.Roster.Index; *s.cfg.preferred == s.self {
+		s.mapSync.Mark = inheritance.Birth.Roster.Index
+		if rank := s.cfg.Nodes.Snapshot().LeadRank(s.cfg.Self); rank == 1 || rank == 0 && *s.cfg.preferred == s.self {
 			s.node.Campaign()
 		}
 		s.heir.Store(nil)

@@ -22,8 +22,12 @@ func (s *session) lead() {
 		Proposing: s.applier.IsExpecting(), Applying: s.applier.IsBusy(), Unmended: s.mender.LacksRoom(),
 		LacksLink: s.lacksLink(),
 	}
-	if learner, seat := learnerOf(s.cfg.Nodes.Snapshot(), s.cfg.Self.Shard); learner != nil {
+	t := s.cfg.Nodes.Snapshot()
+	if learner, seat := learnerOf(t, s.cfg.Self.Shard); learner != nil {
 		shard.Moving[seat] = raft.NodeID(learner.ID()) != s.view.Load().occupants[seat]
+	}
+	for seat := range raft.Size {
+		shard.Ranks[seat] = t.LeadRank(s.peers.node(seat))
 	}
 	for _, peer := range raft.Peers(s.self) {
 		c := &s.contacts[peer]

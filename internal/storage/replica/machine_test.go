@@ -21,6 +21,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
+	"kestrelgrid.example/sluice/internal/storage/notary"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -154,6 +155,9 @@ func (s *shard) boot(m *machine) error {
 			TendEvery: s.tendEvery,
 		})
 		s.must(err)
+	}
+	if m.knows == 0 {
+		notary.Serve(e, dir.FS, dir.Root)
 	}
 	if s.healAfter > 0 {
 		s.openTenancy(m, self, dir)

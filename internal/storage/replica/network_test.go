@@ -41,6 +41,8 @@ type fabric struct {
 	rules       []*rule
 	calls       map[string]int
 	distances   map[*topology.Node]time.Duration
+	// lags add to the time of each message.
+	lags []*func(route) time.Duration
 	// readingUntil says for how long a node sends receipts.
 	readingUntil map[*topology.Node]time.Time
 }
@@ -91,7 +93,23 @@ func (f *fabric) delays(r route, request []byte) (there, home time.Duration) {
 	defer f.mu.Unlock()
 	distance := f.distances[r.from] + f.distances[r.to]
 	there = distance + logUniform(random, 100*time.Microsecond, f.maxDelay)
-	return there, distance + logUniform(random, 100*time.Microsecond, f.maxDelay)
+	home = distance + logUniform(random, 100*time.Microsecond, f.maxDelay)
+	for _, lag := range f.lags {
+		there, home = there+(*lag)(r), home+(*lag)(route{r.to, r.from, "reply to " + r.method, 0})
+	}
+	return there, home
+}
+
+// addLag makes each message take longer by what lag returns, which is called under the fabric's lock.
+func (f *fabric) addLag(lag func(route) time.Duration) (remove func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.lags = append(f.lags, &lag)
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.lags = slices.DeleteFunc(f.lags, func(other *func(route) time.Duration) bool { return other == &lag })
+	}
 }
 
 func logUniform(random *rand.Rand, least, most time.Duration) time.Duration {

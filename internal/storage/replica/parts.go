@@ -159,13 +159,16 @@ func (s *session) storeAt(ctx context.Context, index uint64) *store.Store {
 
 func newRecovery(s *session) (*recovery.MapSync, *recovery.StandIn) {
 	cfg := recovery.Config{
-		Loop: s.Loop, Node: s.node, Shard: s.cfg.Self.Shard, Seat: s.self, AskMap: s.cfg.Placers.Do,
+		Loop: s.Loop, Node: s.node, Shard: s.cfg.Self.Shard, Seat: s.self, AskMap: s.cfg.Placers.Do, Occupant: s.peers.node,
 		IsAway:    func(seat int) bool { return s.contacts[seat].isAway() },
 		WantsNews: func() bool { return s.guests.isUnseated(s.self) }, WantsUpgrade: s.mayUpgrade, StopCopying: s.borrowers.stop,
+		OnRow: s.notaries.Hear,
 	}
 	mapSync := recovery.NewMapSync(cfg)
 	return mapSync, &recovery.StandIn{
-		Config: cfg, Map: mapSync, Network: s.cfg.Network, Random: s.cfg.random, Occupant: s.peers.node,
+		Config: cfg, Map: mapSync, Network: s.cfg.Network, Random: s.cfg.random,
+		HasSites:     func() bool { return len(s.cfg.Nodes.Snapshot().Sites) > 0 },
+		Called:       func(seat int) (time.Time, bool) { return s.contacts[seat].called, s.contacts[seat].calling },
 		IsUnanswered: func(seat int) bool { return s.contacts[seat].unanswered },
 		Hurry:        func(seat int) { s.contacts[seat].endPause() },
 	}

@@ -81,6 +81,7 @@ type request struct {
 
 // Suspect makes the replica greet a node at once, if that is a peer. So an idle shard soon fences one that has crashed.
 func (r *Replica) Suspect(node *topology.Node) {
+	r.notaries.Suspect(node)
 	s := r.session.Load()
 	if seat := s.seatOf(node); seat != raft.None && s.view.Load().occupants[seat] == raft.NodeID(node.ID()) {
 		s.messenger.suspected[seat].Store(true)

@@ -26,6 +26,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/notary"
 	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
@@ -134,10 +135,13 @@ type Replica struct {
 	lacksArchive atomic.Bool
 	links        *linkWatch
 	audit        atomic.Pointer[audit]
+	notaries     *notary.Client
 	// mountFailure is the outcome of the last attempt to open the disk again.
 	mountFailure atomic.Pointer[error]
 	counters
 
+	// ctx ends when the replica closes.
+	ctx  context.Context
 	stop context.CancelFunc
 	done chan error
 }
@@ -166,9 +170,14 @@ func Open(cfg Config) (*Replica, error) {
 		dir:          datadir.Dir{FS: cfg.fs, Root: cfg.Self.DataDir, Log: cfg.Log},
 	}
 	r.links = newLinkWatch(cfg)
+	r.notaries = notary.NewClient(notary.Config{
+		Nodes: cfg.Nodes, Self: cfg.Self, Network: cfg.Network, AskMap: cfg.Placers.Do, Log: cfg.Log, Random: cfg.random,
+		OnAppointed:  func() { r.session.Load().Wake() },
+		OnSuperseded: func() { r.session.Load().End(notary.ErrSuperseded) },
+	})
 	r.abstains.Store(cfg.Abstains)
 	ctx, stop := context.WithCancel(context.Background())
-	r.stop = stop
+	r.ctx, r.stop = ctx, stop
 	if err := r.mount(ctx); err != nil {
 		stop()
 		return nil, fmt.Errorf("%s: %w", cfg.Self.DataDir, err)
@@ -217,6 +226,7 @@ func Open(cfg Config) (*Replica, error) {
 	wire.HandleJSON(cfg.Network, override.FreezeCall, r.answerFreeze)
 	cfg.Network.Handle(reachCall, r.links.answer)
 	go r.links.run(ctx, func() { r.session.Load().Wake() })
+	go r.notaries.Run(ctx)
 	go func() { r.done <- r.run(ctx) }()
 	return r, nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/logid"
+	"kestrelgrid.example/sluice/internal/storage/notary"
 	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
@@ -39,6 +40,8 @@ type session struct {
 	splitSource *split.Source
 	salvager    *salvager
 	lostEntry   lostEntry
+	// firstInquiry belongs to followWriters.
+	firstInquiry *inquiry
 	// heir is set until that has done its work. The loop takes no events meanwhile.
 	heir atomic.Pointer[heir.Heir]
 
@@ -64,6 +67,7 @@ type session struct {
 	sweeping  eventloop.Job
 	mapSync   *recovery.MapSync
 	standIn   *recovery.StandIn
+	proof     *recovery.Proof
 	cutter    *split.Cutter
 	guests    *guestList
 	borrowers borrowers
@@ -99,11 +103,12 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 		Self: s.self, Node: raft.NodeID(s.cfg.Self.ID()), Founders: s.founders(), Knows: s.cfg.knows,
 		Incarnation: incarnation, NewFounding: logid.NewFounding(s.cfg.now(), incarnation),
 		State: contents.State, Log: contents.Log, Commit: contents.Commit, Stored: opened.Durable(), Mended: opened.Mended(),
-		Branch: s.storeBranch,
+		Branch: s.storeBranch, AwaitsNotaries: !s.notaries.IsAppointed() && notary.IsUsedIn(s.cfg.Nodes.Snapshot()),
 	})
 	s.borrowers = borrowers{loop: s.Loop, node: s.node, store: s.store}
 	s.readiness = readiness{loop: s.Loop, self: s.self, node: s.node, store: s.store}
 	s.mapSync, s.standIn = newRecovery(s)
+	s.proof = &recovery.Proof{Loop: s.Loop, Node: s.node, Notaries: s.notaries, Started: s.opened}
 	s.guests = &guestList{loop: s.Loop, self: s.self, node: s.node, nodes: s.cfg.Nodes, shard: s.cfg.Self.Shard, fetched: &s.fetchedBytes}
 	s.leadership = leadership.New(leadership.Config{Self: s.self, Preferred: *s.cfg.preferred, Random: s.cfg.random})
 	s.retention = retention.NewKeeper(log)
@@ -136,6 +141,9 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	if before := s.session.Load(); before != nil && errors.Is(context.Cause(before.Ctx), errRestart) {
 		joined := before.mapSync.Reseed
 		isStandIn := joined.Lossless && joined.History.ID != before.view.Load().History.ID
+		if isStandIn {
+			s.firstInquiry = before.firstInquiry
+		}
 		for _, peer := range raft.Peers(s.self) {
 			if before.contacts[peer].isAway() || isStandIn && peer == joined.Roster.Out() { // recovery would wait for another call to it
 				s.node.Unreachable(peer)
@@ -183,6 +191,7 @@ func (s *session) step(event func()) {
 	s.cutter.Step()
 	s.expire()
 	s.mapSync.Step()
+	s.proof.Step()
 	s.sweep()
 	s.startRound()
 	s.standIn.Step(s.syncTime, s.decided.StandIn) // it times the round
@@ -201,10 +210,10 @@ func (s *session) persistAndPublish() bool {
 	if s.Ctx.Err() != nil {
 		return false
 	}
-	update, began := s.node.Update(), time.Now()
+	update := s.node.Update()
 	err := s.keepTail(update)
 	if err == nil {
-		err = s.log.Save(update)
+		err = s.persist(update)
 	}
 	if err == nil {
 		err = s.followLog()
@@ -216,9 +225,6 @@ func (s *session) persistAndPublish() bool {
 		s.End(err)
 		return false
 	}
-	if len(update.Entries) > 0 {
-		s.synced(began)
-	}
 	s.messenger.forgetLeavers()
 	s.reportProgress()
 	// Readers must know of a commit before the leader does, and so before any writer.
@@ -229,6 +235,26 @@ func (s *session) persistAndPublish() bool {
 	}
 	s.messenger.callPeers()
 	return s.Ctx.Err() == nil
+}
+
+// persist saves an update, and has a notary save the replica's promise, if it has notaries.
+func (s *session) persist(update raft.Update) error {
+	promise, began := s.node.Promise(), time.Now()
+	isSplit := len(update.Entries) > 0 && promise != raft.Promise{} && s.notaries.IsAppointed()
+	var rest raft.Update
+	if isSplit {
+		update, rest = update.Split()
+	}
+	if err := s.log.Save(update); err != nil {
+		return err
+	}
+	if len(update.Entries) > 0 {
+		s.synced(began)
+	}
+	if err := s.notaries.Note(s.Ctx, promise); err != nil || !isSplit {
+		return err
+	}
+	return s.log.Save(rest)
 }
 
 // synced notes a sync of the log that has just ended.

@@ -306,7 +306,7 @@ func (h *healing) spoil() { h.spoilOne(h.victim(), pick(h.random, h.copies...)) 
 
 func (h *healing) spoilOne(i int, then []*vfs.MemFS) {
 	switch {
-	case !h.claim(i):
+	case h.mayHaveBadNotary(i), !h.claim(i):
 		return
 	case h.random.IntN(3) == 0:
 		h.note("wipe", letter(i))

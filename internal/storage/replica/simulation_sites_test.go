@@ -34,18 +34,6 @@ func TestGrowingInSites(t *testing.T) {
 	}, []string{"saved", "an heir dies", "an heir is drained", "at the cut", "a site loses power", "a site is destroyed"})
 }
 
-// dealToSites gives the nodes to three sites in turn, so that each shard has a replica in each.
-func dealToSites(t *topology.Topology) {
-	t.Sites = topology.Sites{"x", "y", "z"}
-	for i, n := range t.Nodes {
-		n.Rack = t.Sites[i%len(t.Sites)]
-	}
-}
-
-func (h *healing) machinesIn(site string) []int {
-	return slices.DeleteFunc(h.all(), func(i int) bool { return h.machines[i].node.Rack != site })
-}
-
 func (h *healing) siteLosesPower() {
 	site := pick(h.random, h.topology.Sites...)
 	h.note("a site loses power", site)
@@ -67,6 +55,13 @@ func (h *healing) cutOffSite() {
 // canSpare reports whether a machine's site would have enough left for all its seats.
 func (h *healing) canSpare(machine int) bool {
 	return !h.hasSites || !slices.ContainsFunc(h.machinesIn(h.machines[machine].node.Rack), func(i int) bool { return h.machines[i].isGone })
+}
+
+// mayHaveBadNotary reports whether another disk of a machine's site is bad. Either may be the other's notary.
+func (h *healing) mayHaveBadNotary(machine int) bool {
+	return h.hasSites && slices.ContainsFunc(h.machinesIn(h.machines[machine].node.Rack), func(i int) bool {
+		return i != machine && h.spoiled[i] != nil && !h.machines[i].isGone
+	})
 }
 
 // checkSites requires that no roster, and no layout that a root knows, has two nodes of a shard in one site.

@@ -226,6 +226,9 @@ func (r *Replica) explain(v *view) string {
 	case v.obstacle == raft.PartnerAway:
 		return fmt.Sprintf("%s is fenced, so writes wait for %s; if that is gone for good, see `sluice override`",
 			r.name(v, v.excluded), absent)
+	case v.proofFailure != nil:
+		return fmt.Sprintf("waits for %s, which may hold the only copy of a saved write, or for its notaries to rule that out (%v); "+
+			"if neither can come, see `sluice override`", absent, v.proofFailure)
 	default:
 		return "waits for " + absent +
 			", which may hold the only copy of a saved write; if that is gone for good, see `sluice override`"

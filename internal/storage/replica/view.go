@@ -47,6 +47,8 @@ type view struct {
 	awaitedSeed int
 	// mapFailure is why the map has not answered, if the replica waits for that or is frozen.
 	mapFailure error
+	// proofFailure is why its notaries cannot speak for a peer that is absent.
+	proofFailure error
 	// blocked says that obstacle ends only when a peer returns, or by an override.
 	obstacle raft.Obstacle
 	blocked  bool
@@ -141,6 +143,10 @@ func (s *session) publish() {
 	switch v.obstacle {
 	case raft.PeerAway, raft.PartnerAway:
 		v.blocked = v.blocked && answering < 2
+		if s.node.NeedsNotaries() && s.notaries.IsAppointed() {
+			v.proofFailure = s.proof.Failure
+			v.blocked = v.blocked && v.proofFailure != nil
+		}
 	case raft.MapAway:
 		v.mapFailure = s.mapSync.Failure
 		v.blocked = v.mapFailure != nil

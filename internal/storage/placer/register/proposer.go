@@ -17,6 +17,11 @@ const (
 	// Once it has a quorum, a step waits grace for the other members, so that they become sure again.
 	// If the quorum rests on disks it waits coldGrace, since a member that is sure would show two bad ones.
 	grace, coldGrace = 20 * time.Millisecond, time.Second
+	// A round that still rests on disks after canvassAfter looks for rivals while it waits. Otherwise a site that is dark
+	// would cost it two timeouts in a row.
+	canvassAfter = 200 * time.Millisecond
+	// A round that was overtaken hands that search to the next attempt, unless it is older than searchLife.
+	searchLife = 3 * time.Second
 )
 
 // A Network reaches the members by name.
@@ -57,6 +62,9 @@ type Proposer struct {
 	chosen Ballot
 	// needsForce says that the last round has failed as any would but a forced one.
 	needsForce bool
+	// overtaken is the search of the last round, if that was overtaken. The next attempt does not wait all over again,
+	// or two proposers whose rounds rest on disks would overtake each other for as long as a site is dark.
+	overtaken *search
 }
 
 // A Change is what a round is to do.
@@ -111,11 +119,19 @@ func needsForce(err error) bool {
 	return errors.Is(err, ErrForked) || lacksQuorum && len(lack.Absent) == 0
 }
 
-func (p *Proposer) run(ctx context.Context, c Change) (Value, error) {
+func (p *Proposer) run(ctx context.Context, c Change) (_ Value, err error) {
 	if c.Keep != nil {
 		p.cached = *c.Keep
 	}
 	r := &round{Proposer: p, change: c, have: p.cached}
+	if s := p.overtaken; s != nil && s.ballot == p.cached.Ballot && time.Since(s.began) < searchLife {
+		r.early = s
+	}
+	defer func() {
+		if p.overtaken = nil; errors.Is(err, ErrOvertaken) {
+			p.overtaken = r.early
+		}
+	}()
 	if c.Force { // it waits for the absent before it has a ballot, or any other round would overtake it meanwhile
 		look := *r
 		present, err := look.prepare(ctx, nil)
@@ -131,6 +147,9 @@ func (p *Proposer) run(ctx context.Context, c Change) (Value, error) {
 		return Value{}, err
 	}
 	promises, err := r.prepare(ctx, first)
+	if errors.As(err, new(*QuorumError)) && ctx.Err() == nil { // a member has just died, and another may have come meanwhile
+		err = ErrOvertaken
+	}
 	if err != nil {
 		return Value{}, err
 	}
@@ -151,7 +170,7 @@ func (p *Proposer) Look(ctx context.Context, consult []string) (Value, error) {
 	r := &round{Proposer: p, change: Change{Consult: consult}, have: p.cached}
 	promises, err := r.prepare(ctx, nil)
 	if err == nil && r.FindRivals != nil && !isReadable(r.latest(), promises, true) {
-		if _, unheard := r.FindRivals(ctx, r.latest()); len(unheard) > 0 {
+		if _, unheard := r.findRivals(ctx); len(unheard) > 0 {
 			err = &QuorumError{unheard}
 		}
 	}
@@ -169,6 +188,35 @@ type round struct {
 	present map[string]Promise
 	// lastTime is the latest in any descent that the round has seen.
 	lastTime int64
+	// early is the search for rivals that began while the round was waiting for promises, if one did.
+	early *search
+}
+
+// A search is one call of FindRivals, for the value of a ballot. done is closed when it has returned.
+type search struct {
+	ballot          Ballot
+	began           time.Time
+	done            chan struct{}
+	rivals, unheard []string
+}
+
+func (r *round) startSearch(ctx context.Context) *search {
+	latest := r.latest()
+	s := &search{ballot: latest.Ballot, began: time.Now(), done: make(chan struct{})}
+	go func() {
+		defer close(s.done)
+		s.rivals, s.unheard = r.FindRivals(context.WithoutCancel(ctx), latest) // its calls have timeouts
+	}()
+	return s
+}
+
+// findRivals is FindRivals for the latest value.
+func (r *round) findRivals(ctx context.Context) (rivals, unheard []string) {
+	if s := r.early; s != nil && s.ballot == r.latest().Ballot {
+		<-s.done
+		return s.rivals, s.unheard
+	}
+	return r.FindRivals(ctx, r.latest())
 }
 
 type answer struct {
@@ -193,7 +241,7 @@ func (r *round) gather(ctx context.Context) (map[string]Promise, error) {
 	if err != nil || r.FindRivals == nil || r.change.Force || isReadable(r.latest(), promises, true) {
 		return promises, err
 	}
-	rivals, unheard := r.FindRivals(ctx, r.latest())
+	rivals, unheard := r.findRivals(ctx)
 	if len(rivals) > 0 {
 		r.change.Ask = union(r.change.Ask, rivals, r.latest().Everyone())
 		doubted := r.latest().Ballot
@@ -228,7 +276,13 @@ func (r *round) prepare(ctx context.Context, earlier map[string]Promise) (map[st
 			break
 		}
 		patience := r.patience(promises, began, slices.ContainsFunc(awaited, func(name string) bool { return isPending[name] }))
+		var searchDue <-chan time.Time
+		if earlier == nil && r.early == nil && r.FindRivals != nil && !r.change.Force && restsOnDisks(r.latest(), promises) {
+			searchDue = time.After(canvassAfter - time.Since(began))
+		}
 		select {
+		case <-searchDue:
+			r.early = r.startSearch(ctx)
 		case a := <-answers:
 			isPending[a.member] = false
 			if err := r.note(a); err != nil {
@@ -256,6 +310,11 @@ func (r *round) ask(ctx context.Context, member string, answers chan<- answer) {
 	}
 }
 
+// restsOnDisks reports whether the promises are a quorum only if the disks of restarted members are believed.
+func restsOnDisks(latest Value, promises map[string]Promise) bool {
+	return isReadable(latest, promises, false) && !isReadable(latest, promises, true)
+}
+
 // patience returns when to stop waiting for more promises, or nil if these do not suffice.
 func (r *round) patience(promises map[string]Promise, began time.Time, awaitsOne bool) <-chan time.Time {
 	switch {
@@ -264,6 +323,9 @@ func (r *round) patience(promises map[string]Promise, began time.Time, awaitsOne
 	case isReadable(r.latest(), promises, true):
 		return time.After(grace)
 	case isReadable(r.latest(), promises, false):
+		if r.early != nil && r.early.began.Before(began) { // an earlier attempt has waited too
+			began = r.early.began.Add(-canvassAfter)
+		}
 		return time.After(max(grace, coldGrace-time.Since(began)))
 	default:
 		return nil

@@ -111,7 +111,7 @@ func (m *Machine) probeLinks() {
 			if m.shard.Excluded == raft.None {
 				every = urgentProbeEvery
 			}
-		case m.reaches(target) && (via == m.Preferred || m.isSlowToRecover(via)):
+		case m.reaches(target) && (via == m.preferred || m.isSlowToRecover(via)):
 		default:
 			continue
 		}

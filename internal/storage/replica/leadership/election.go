@@ -13,6 +13,8 @@ const (
 	maxLag, headStart = 500 * time.Millisecond, 300 * time.Millisecond
 	// After a start the preferred replica gets firstHeadStart, so that the leaders of a new cluster need not move.
 	firstHeadStart = time.Second
+	// When the lead site fails, the next site gets siteHeadStart, so that the lead need not move a second time.
+	siteHeadStart = 100 * time.Millisecond
 	// A peer is fenced once its calls have failed for fenceAfter. It must have missed two, which discounts
 	// a pause of this process's own.
 	fenceAfter = 2 * time.Second
@@ -101,7 +103,7 @@ func (m *Machine) postponeCampaign() {
 	e := &m.election
 	e.wait = min(max(e.wait*3/2, minElectionWait+4*m.pace.lastSync), maxElectionWait)
 	wait := m.jitter(e.wait)
-	if m.Self == m.Preferred {
+	if m.Self == m.preferred {
 		wait /= 2
 	}
 	e.campaignAt = m.now.Add(wait + m.reluctance())
@@ -111,12 +113,14 @@ func (m *Machine) postponeCampaign() {
 // reluctance returns how long the replica lets a better one go first.
 func (m *Machine) reluctance() time.Duration {
 	switch {
-	case m.Preferred != raft.None && m.Preferred != m.Self && !m.election.hadLeader && m.peer(m.Preferred).Reachable:
+	case m.preferred != raft.None && m.preferred != m.Self && !m.election.hadLeader && m.peer(m.preferred).Reachable:
 		return firstHeadStart
 	case m.handOver.motive == forSlowness && m.now.Before(m.handOver.until): // its vote may be slow to arrive
 		return handOverTimeout
 	case m.shard.Unfit || m.shard.Stuck || m.pace.apply.age(m.now) > maxLag:
 		return headStart
+	case m.hasSites() && m.preferred != m.Self:
+		return siteHeadStart
 	default:
 		return 0
 	}

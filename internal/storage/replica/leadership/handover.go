@@ -43,7 +43,7 @@ const (
 
 func (m motive) String() string {
 	return [...]string{
-		"", "to spread the leaders evenly", "since its seat goes to another node", "since it is much slower than a follower",
+		"", "to the replica that should lead", "since its seat goes to another node", "since it is much slower than a follower",
 		"since it cannot reach the archive or a spare that copies the shard", "since it is cut off from a replica that its successor reaches",
 		"since it has no room to mend its store", "since it cannot take samples", "since it is stopping",
 	}[m]
@@ -73,7 +73,7 @@ func (m *Machine) noteTenure() {
 		h.ledSince, h.motive, h.returnAt, h.returns = m.now, noMotive, time.Time{}, 0
 		h.aloneSince = time.Time{}
 	case m.leads() || m.shard.Leader == raft.None || h.ledSince.IsZero():
-	case h.motive == forBalance && m.shard.Leader == m.Preferred:
+	case h.motive == forBalance && m.shard.Leader == m.preferred:
 		h.ledSince = time.Time{}
 	default:
 		short := shortTenure
@@ -158,8 +158,8 @@ func (m *Machine) lacksLinkAlone() bool {
 // isTimeToReturn reports whether the preferred replica has kept up for long enough to lead again.
 func (m *Machine) isTimeToReturn() bool {
 	h := &m.handOver
-	if m.Preferred == raft.None || m.Preferred == m.Self || !m.maySucceed(m.Preferred, forBalance) ||
-		!m.keepsUp(m.Preferred) || m.watch.hasComplained { // a link that suits a follower may be too slow for a leader
+	if m.preferred == raft.None || m.preferred == m.Self || !m.maySucceed(m.preferred, forBalance) ||
+		!m.keepsUp(m.preferred) || m.watch.hasComplained { // a link that suits a follower may be too slow for a leader
 		h.returnAt = time.Time{}
 		return false
 	}
@@ -186,7 +186,7 @@ func (m *Machine) maySucceed(peer int, motive motive) bool {
 	case motive == forCut && p.Unanswered:
 		return false
 	default:
-		return motive == forDamage || motive == forMoving || !p.Benched && (motive != forBalance || peer == m.Preferred)
+		return motive == forDamage || motive == forMoving || !p.Benched && (motive != forBalance || peer == m.preferred)
 	}
 }
 
@@ -213,8 +213,8 @@ func (m *Machine) isBetter(peer, other int) bool {
 		return cost < otherCost
 	case p.Benched != o.Benched:
 		return o.Benched
-	case peer == m.Preferred || other == m.Preferred:
-		return peer == m.Preferred
+	case peer == m.preferred || other == m.preferred:
+		return peer == m.preferred
 	default:
 		return o.Last.Less(p.Last)
 	}

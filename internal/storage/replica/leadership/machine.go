@@ -14,7 +14,7 @@ import (
 // Config describes a replica's place in its shard.
 type Config struct {
 	Self int
-	// Preferred is the replica that leads when all is well, or raft.None.
+	// Preferred is the replica that leads when all is well, or raft.None. With sites, Shard.Ranks decide instead.
 	Preferred int
 	Random    func() uint64
 }
@@ -34,6 +34,8 @@ type Shard struct {
 	// Moving marks the seat that a learner is to take from its voter.
 	Moving [raft.Size]bool
 	Peers  [raft.Size]Peer
+	// Ranks holds the topology's LeadRank of each seat's node. They are all 0 in a cluster without sites.
+	Ranks [raft.Size]int
 }
 
 // A Peer is what is known of another replica.
@@ -130,17 +132,22 @@ type Machine struct {
 	now     time.Time
 	shard   Shard
 	actions Actions
+	// preferred is the replica that should lead now, or raft.None.
+	preferred int
 }
 
 // New returns the Machine of a replica that has just started.
 func New(cfg Config) *Machine {
-	return &Machine{Config: cfg, leaving: leaving{roll: noRollCall()}, seconding: noRollCall(), shard: Shard{Leader: raft.None}}
+	return &Machine{
+		Config: cfg, preferred: cfg.Preferred, leaving: leaving{roll: noRollCall()}, seconding: noRollCall(), shard: Shard{Leader: raft.None},
+	}
 }
 
 // Tick returns what to do now.
 func (m *Machine) Tick(now time.Time, shard Shard) Actions {
 	m.now, m.shard = now, shard
 	m.actions = Actions{Fence: raft.None, HandOver: raft.None}
+	m.choosePreferred()
 	m.noteTenure()
 	m.compare()
 	m.watchLeader()

@@ -24,6 +24,8 @@ const (
 	stuckEvery = 500 * time.Millisecond
 	// A follower's report is a yardstick for reportLife.
 	reportLife = 2 * time.Second
+	// farthestSite is the longest round trip between sites that is put down to distance, and not to a slow replica.
+	farthestSite = 100 * time.Millisecond
 	// nameAfter is how long a replica must be slow before it is named.
 	nameAfter = 8 * time.Second
 )
@@ -134,7 +136,11 @@ func (m *Machine) keepsUp(peer int) bool {
 	if third := raft.Third(m.Self, peer); m.counts(third) {
 		yardstick = max(yardstick, m.cost(third))
 	}
-	return m.cost(peer) <= 2*yardstick+slowFloor/2
+	allowance := slowFloor / 2
+	if m.hasSites() {
+		allowance += farthestSite
+	}
+	return m.cost(peer) <= 2*yardstick+allowance
 }
 
 // compare has a leader hold itself against its best follower.

@@ -1,11 +1,36 @@
 package leadership
 
 import (
+	"time"
+
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-// Preferred returns the replica that should lead a shard, so that each machine leads about a third of the shards
+// With sites, the lead belongs to the first site that is up. Senders write there, so a sample crosses to each other site
+// only once, as part of a log entry, and a write waits for one round trip to the nearest of them.
+
+func (m *Machine) hasSites() bool { return m.shard.Ranks != [raft.Size]int{} }
+
+// choosePreferred decides who should lead now. With sites that is the best ranked replica that could.
+func (m *Machine) choosePreferred() {
+	chosen := m.Preferred
+	if m.hasSites() {
+		chosen = m.Self
+		for _, peer := range raft.Peers(m.Self) {
+			// After a blackout, a peer that is still recovering is about to be there.
+			isStarting := !m.election.hadLeader && m.peer(peer).Reachable && peer != m.shard.Excluded
+			if (isStarting || m.couldLead(peer)) && m.shard.Ranks[peer] < m.shard.Ranks[chosen] {
+				chosen = peer
+			}
+		}
+	}
+	if chosen != m.preferred {
+		m.preferred, m.handOver.returnAt = chosen, time.Time{}
+	}
+}
+
+// Preferred returns the replica that should lead a shard without sites, so that each machine leads about a third of the shards
 // that it has a replica of. Every node works out the same from the topology file. With one shard there is no preference.
 // A shard that was split off has its topology.FirstChoice, and its seats were given out accordingly.
 func Preferred(t *topology.Topology, shard int) int {

@@ -17,6 +17,7 @@ import (
 // and what the Machine did, with the time since the block began. The steps:
 //
 //	new [B]                     a new Machine, which prefers B
+//	sites C A B                 the order in which the replicas' sites should lead
 //	leader B                    an election's outcome; "-" is none
 //	set B sync=80ms unfit=true  a replica's sync, apply and link times, or whether it is unfit, stuck, ahead, benched,
 //	                            damaged, unmended, archiveless, away, recovering, leaving, fenced, old or complains, or whom it finds absent
@@ -79,6 +80,10 @@ func (s *script) step(verb string, args []string) {
 	case "new":
 		s.reset(replicaOf(append(args, "-")[0]))
 		return
+	case "sites":
+		for i, letter := range args {
+			s.shard.Ranks[replicaOf(letter)] = i + 1
+		}
 	case "leader":
 		s.shard.Leader, s.shard.Term = replicaOf(args[0]), s.shard.Term+1
 	case "set":

@@ -9,7 +9,7 @@
 // reader of any two voters never waits for an election.
 //
 // No disk is trusted at a start. A Node begins in the role Recovering, in which it neither votes
-// nor acknowledges. See recovery.go.
+// nor acknowledges. See recovery.go, and notary.go for clusters with sites.
 //
 // A roster in the log names the voters: three, or a pair while one seat is out. See roster.go.
 //

@@ -48,6 +48,29 @@ type Update struct {
 	Stored Base
 	// Rosters are those through Commit.
 	Rosters RosterIndexes
+
+	earlier saved
+}
+
+// saved is what the Update before has left on the disk, apart from entries.
+type saved struct {
+	State   State
+	Commit  Position
+	Stored  Base
+	Rosters RosterIndexes
+}
+
+// Split divides an Update with Entries into one that has only those, and one that has all else.
+//
+// A replica with notaries saves the second only once they have its Promise. Otherwise it could crash between the two, and
+// tell its leader after the restart that it has committed entries of which no notary knows.
+func (u Update) Split() (entries, rest Update) {
+	entries = Update{
+		Entries: u.Entries, PrevTerm: u.PrevTerm, State: u.earlier.State, Commit: u.earlier.Commit, Stored: u.earlier.Stored, Rosters: u.earlier.Rosters,
+	}
+	entries.State.Version = u.State.Version // they may be of that version
+	u.Entries, u.KeepTail = nil, false
+	return entries, u
 }
 
 // A durable is what a replica's disk holds, or will once the next Update is saved: its State, its log, and how far
@@ -74,7 +97,7 @@ func (d *durable) Update() Update {
 	update.State, update.Commit = d.state, d.log.At(d.commit)
 	update.Stored = d.log.baseAt(max(d.log.base.Index, min(d.commit, d.stored)))
 	update.Rosters = d.log.rosterIndexes(d.commit)
-	d.unsaved = Update{}
+	d.unsaved = Update{earlier: saved{update.State, update.Commit, update.Stored, update.Rosters}}
 	return update
 }
 

@@ -11,6 +11,9 @@ type elector struct {
 	noRoom bool
 }
 
+// Role returns the part that the replica plays now.
+func (e *elector) Role() Role { return e.role }
+
 // Leader returns the replica that leads in the current term, or None if none is known.
 func (e *elector) Leader() int { return e.leader }
 

@@ -21,6 +21,8 @@ type Config struct {
 	Stored, Mended uint64
 	// Branch is the one that the store was last given, or zero.
 	Branch Position
+	// AwaitsNotaries says that the replica must not end its recovery until Appointed is called.
+	AwaitsNotaries bool
 }
 
 // A Node is one replica's state machine. It is not safe for concurrent use.
@@ -34,6 +36,7 @@ type Node struct {
 	newFounding Founding
 	knows       uint64
 	recovery    recovery
+	notaries    notaries
 	// confirmed is the last index that two voters know to be committed.
 	confirmed uint64
 	// goal is the commit that the next to join must have.
@@ -53,11 +56,13 @@ func New(cfg Config) *Node {
 	n := &Node{
 		elector:     elector{leader: None, seating: seating{durable: disk, self: cfg.Self, id: cfg.Node, founders: cfg.Founders}},
 		incarnation: cfg.Incarnation, newFounding: cfg.NewFounding, knows: cfg.Knows,
+		notaries: notaries{areUnknown: cfg.AwaitsNotaries},
 	}
 	// A roster is appended only once the one before it is committed.
 	if last := n.lastRoster(); last.Index > n.commit {
 		n.commit = max(n.commit, n.log.rosterAt(last.Index-1).Index)
 	}
+	n.Update() // the disk has all of it, but the next Update needs to know its commit
 	n.noteFounding()
 	n.reseat()
 	n.state.Leaps = n.state.Leaps.through(n.commit) // damage may have cut the log short
@@ -212,6 +217,9 @@ func (n *Node) Unreachable(peer int) {
 	n.plan()
 	n.recover()
 }
+
+// Misses reports whether a call to a peer has failed, and nothing has been heard of that peer since.
+func (n *Node) Misses(peer int) bool { return n.recovery.tried[peer] && !n.peers[peer].reachable }
 
 func (n *Node) message(kind Kind) Message {
 	return Message{Header: Header{Kind: kind, From: n.self, Status: n.Status()}}

@@ -70,7 +70,7 @@ func (w *walk) countBad(r *replica) (count int) {
 // tryDisk starts a replica on another disk, if the promises allow that.
 func (w *walk) tryDisk(r *replica, d disk) {
 	isCounted := w.counted()[r.id]
-	if w.countBad(r) > 0 && isCounted {
+	if w.countBad(r) > 0 && isCounted || w.notaries != nil && w.notaries.of[r.id].bad != "" {
 		return
 	}
 	seen[badDisks].Add(1)

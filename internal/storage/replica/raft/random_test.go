@@ -27,6 +27,11 @@ var (
 //
 //	go test ./internal/storage/replica/raft -run Walks$ -seed N -walks 1 -steps
 func TestRandomWalks(t *testing.T) {
+	takeWalks(t, newWalk)
+	requireSeen(t, events[:], seen[:])
+}
+
+func takeWalks(t *testing.T, newWalk func(seed uint64) *walk) {
 	if testing.Short() {
 		*walks = 100
 	}
@@ -48,6 +53,9 @@ func TestRandomWalks(t *testing.T) {
 		})
 	}
 	walkers.Wait()
+}
+
+func requireSeen(t *testing.T, events []string, seen []atomic.Int64) {
 	if t.Failed() {
 		return
 	}
@@ -156,6 +164,10 @@ func (w *walk) run() {
 	if w.oneIn(4) {
 		faults = append(faults, w.override, w.disaster)
 	}
+	if n := w.notaries; n != nil {
+		work = append(append(work, w.mix(n.change)...), n.remember)
+		faults = append(faults, w.mix(n.spoil, n.blackout, n.blackout)...)
+	}
 	calm, hurry := pick(w, 30, 200, 1000), pick(w, 8, 20, 60)
 	for _, r := range w.replicas[:raft.Size] {
 		w.start(r)
@@ -262,6 +274,9 @@ func (w *walk) release(*replica) {
 
 // talk has a replica call a peer or the map, or stop waiting for one.
 func (w *walk) talk(r *replica) {
+	if w.notaries != nil && w.oneIn(3) {
+		w.notaries.talk(r)
+	}
 	if w.salvage(r); w.oneIn(6) {
 		w.talkToMap(r, false)
 		return
@@ -456,7 +471,9 @@ func (w *walk) mayWait() bool {
 
 // end stops all faults, and requires that the shard then commits a write on three voters, whose stores are alike.
 func (w *walk) end() {
-	w.count()
+	if w.count(); w.notaries != nil {
+		w.notaries.settle()
+	}
 	w.group, w.placers.IsOpen = w.replicas, true
 	for _, r := range w.replicas {
 		for _, c := range r.calls {
@@ -493,6 +510,9 @@ func (w *walk) end() {
 // heals reports whether the shard becomes whole by itself. A seat that is out is to go to one of nodes.
 func (w *walk) heals(nodes [raft.Size]raft.NodeID) bool {
 	settle := func() {
+		if w.notaries != nil {
+			w.notaries.settle()
+		}
 		for _, r := range w.replicas {
 			w.consult(r, true)
 			w.apply(r)

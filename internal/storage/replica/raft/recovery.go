@@ -19,6 +19,7 @@ import (
 //     Only then does it vote and acknowledge.
 //
 // A replica that has been added since its start needs only one of the members. See new_voter.go.
+// So does one whose notaries answer. See notary.go.
 //
 // If this replica's disk is bad, then the other members' disks are good, by the one assumption that a shard makes.
 // Each of its promises was made to one of them, so the steps above restore or void it. If its disk is good,
@@ -135,6 +136,14 @@ func (n *Node) plan() {
 
 // chooseSources returns the replies that together speak for every promise of this replica's, or why there are none.
 func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
+	sources, obstacle := n.gatherSources()
+	if len(sources) > 0 && n.notaries.areUnknown {
+		return nil, MapAway
+	}
+	return sources, obstacle
+}
+
+func (n *Node) gatherSources() (sources []Status, _ Obstacle) {
 	r := &n.recovery
 	committed, last := n.outlook()
 	if reply, ok := n.voucher(); ok {
@@ -144,7 +153,7 @@ func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
 		committed, last = Roster{}, Roster{}
 	}
 	best, end, ahead := n.log.last, n.log.last.Index, n.Status().Ahead
-	hasBadPeer := false
+	hasBadPeer, isNotarised := false, false
 	sources = r.sources[:0]
 	for _, peer := range Peers(n.self) {
 		reply := r.replies[peer]
@@ -152,6 +161,9 @@ func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
 		case peer == committed.Out() && peer == last.Out():
 			continue
 		case !r.heard[peer] && n.isNewVoter(committed, last, Third(n.self, peer)):
+			continue
+		case n.notariesSpeakFor(peer):
+			isNotarised = true
 			continue
 		case !r.heard[peer]:
 			return nil, PeerAway
@@ -162,18 +174,26 @@ func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
 		sources, hasBadPeer = append(sources, reply), hasBadPeer || n.hasBadDisk(peer, reply) || lacksPair
 		end, ahead = max(end, reply.Last.Index), max(ahead, reply.Ahead)
 	}
-	isCold := slices.ContainsFunc(sources, func(s Status) bool { return s.Role == Recovering })
+	isCold := isNotarised || slices.ContainsFunc(sources, func(s Status) bool { return s.Role == Recovering })
+	lacksEntries := TwoLost
+	if isNotarised { // the absent peer may have them
+		lacksEntries = PeerAway
+	}
 	switch {
+	case isNotarised && best.Less(n.notaries.recalled.Last):
+		return nil, PeerAway
 	case hasBadPeer && n.state.Lost:
-		return nil, TwoLost
+		return nil, lacksEntries
 	case ahead > end: // two logs had what that store has
-		return nil, TwoLost
+		return nil, lacksEntries
 	case n.state.Version >= NamesNodes && !r.asked && (isCold || committed != last || committed.Out() != None):
 		return nil, MapAway
 	case isCold && !n.hasAskedAround(): // those may yet show two bad disks
 		return nil, NoObstacle
 	case best.Less(r.mark), logid.Era(r.saved.Term) >= logid.Era(n.state.Term) && best.Less(r.saved):
-		return nil, TwoLost
+		return nil, lacksEntries
+	case isNotarised: // the replica has left every term in which it may have promised anything, whatever the peer's is
+		return append(sources[:0], Status{Term: n.notaries.term, Last: best}), NoObstacle
 	default:
 		return sources, NoObstacle
 	}

@@ -26,6 +26,8 @@ type shard struct {
 	// foundings holds all that may have been committed.
 	foundings []raft.Founding
 	promises
+	// notaries is nil in a cluster without sites.
+	notaries *notaries
 	// onStep, if set, is told of every change of a node.
 	onStep func(r *replica, what string)
 }
@@ -146,7 +148,7 @@ func (s *shard) start(r *replica) {
 	r.node = raft.New(raft.Config{
 		Self: r.seat, Node: r.id, Founders: founders, Incarnation: r.incarnation, Knows: cmp.Or(r.knows, raft.NamesNodes),
 		NewFounding: s.newFounding(), State: d.state, Log: log, Commit: d.hint.Index, Stored: d.store.applied.index, Mended: d.store.mended.index,
-		Branch: d.store.branch,
+		Branch: d.store.branch, AwaitsNotaries: s.notaries != nil && !s.notaries.isAppointed(r) && r.knows != 4,
 	})
 	var saved raft.Position
 	if !s.forgetful {
@@ -183,6 +185,12 @@ func (s *shard) newFounding() raft.Founding {
 
 // crash stops a replica. Its requests stay on their way, and their replies are lost.
 func (s *shard) crash(r *replica, power bool) {
+	if s.endSession(r, power); s.notaries != nil {
+		s.notaries.endProcess(r)
+	}
+}
+
+func (s *shard) endSession(r *replica, power bool) {
 	r.node, r.calls, r.question = nil, [raft.Size]*call{}, nil
 	if power {
 		r.disk.hint = r.disk.commit
@@ -218,7 +226,11 @@ func (s *shard) do(r *replica, what string, change func(*raft.Node)) {
 		s.checkGivenUp(r)
 		r.disk = disk{state: raft.NewState(true), store: r.disk.store}
 	default:
-		r.disk.save(n.Update())
+		if s.notaries == nil {
+			r.disk.save(n.Update())
+		} else if !s.notaries.save(r, n.Update()) {
+			return
+		}
 		r.disk.nameStore()
 		if branch := n.Branch(); r.disk.store.branch.Less(branch) {
 			r.disk.store.branch = branch
@@ -232,7 +244,7 @@ func (s *shard) do(r *replica, what string, change func(*raft.Node)) {
 		s.check(r)
 		return
 	}
-	s.crash(r, false)
+	s.endSession(r, false)
 	s.start(r)
 }
 

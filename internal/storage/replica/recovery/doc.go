@@ -3,6 +3,7 @@
 //
 //   - [MapSync] asks the map for the shard's current history, and reports each committed roster to it.
 //   - [StandIn] lets a replica that has returned take the place of a voter that is gone, by a reseed that loses nothing.
+//   - [Proof] lets a replica that has restarted do without an absent peer, by what its notaries recall.
 //   - [DamagedExtent] says which entries a damaged log or store may hold, so that it is erased only when a peer has them.
 //
 // Invariants:

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
@@ -29,12 +30,16 @@ type Config struct {
 	Node        *raft.Node
 	Shard, Seat int
 	AskMap      func(context.Context, placer.Request) (placer.Reply, error)
+	// Occupant returns the node in a seat, or nil if the topology lacks it. Any goroutine may call it.
+	Occupant func(seat int) *topology.Node
 	// IsAway reports whether the last call to a peer has failed, and nothing has been heard of that peer since.
 	IsAway func(seat int) bool
 	// WantsNews reports whether to ask the map, though the Raft node has no question.
 	WantsNews func() bool
 	// WantsUpgrade reports whether only the map's answer keeps the shard from a newer version.
 	WantsUpgrade func() bool
+	// OnRow is given the shard's row from each of the map's replies.
+	OnRow func(clustermap.Row)
 	// StopCopying ends any refill or mend. It is called before the Raft node hears of another history.
 	StopCopying func()
 }
@@ -95,7 +100,7 @@ func (m *MapSync) Step() {
 	if status.Roster.Term > 0 && status.Roster.Index > m.Mark && m.shouldReport(status) {
 		req.Report = &clustermap.Report{History: status.History, Roster: status.Roster}
 	}
-	req.Upgrades = m.WantsUpgrade()
+	req.Absent, req.Upgrades = m.absentPeer(), m.WantsUpgrade()
 	wait := m.pause
 	switch {
 	case req.Voids, req.Report != nil:
@@ -116,6 +121,16 @@ func (m *MapSync) Step() {
 		reply, err := m.AskMap(m.Loop.Ctx, req)
 		m.Loop.Tell(func() { m.hear(q, req, reply, err) })
 	})
+}
+
+// absentPeer returns a peer that is thought to be down, or nil.
+func (m *MapSync) absentPeer() *topology.Node {
+	for _, peer := range raft.Peers(m.Seat) {
+		if m.Node.Misses(peer) {
+			return m.Occupant(peer)
+		}
+	}
+	return nil
 }
 
 // shouldReport reports whether this replica is to tell the map of its committed roster. Usually only the leader does.
@@ -154,6 +169,7 @@ func (m *MapSync) hear(q raft.Question, req placer.Request, reply placer.Reply, 
 		return
 	}
 	m.clear()
+	m.OnRow(reply.Row)
 	m.pause, m.Reseed = 0, reply.Row.Reseed
 	if req.Report != nil {
 		m.Mark = req.Report.Roster.Index

@@ -23,6 +23,9 @@ const (
 	// StandInAfter is how long a pair must be unable to commit. The learner may catch up meanwhile.
 	// Where all disks are slow, no other pair would do better, so it waits for so many of its own syncs too.
 	StandInAfter, standInSyncs = 2 * time.Second, 4
+	// With sites, a silent partner gets only siteStandInAfter. Its whole site is then likely to be dark, and a learner
+	// that has just started takes seconds to find that out and second the complaint.
+	siteStandInAfter = 500 * time.Millisecond
 	// pairGreetEvery is how often a pair's follower looks whether that is so.
 	// Once it waits only for the learner to catch up, it asks that one every urgentGreetEvery.
 	pairGreetEvery, urgentGreetEvery = time.Second, 100 * time.Millisecond
@@ -36,10 +39,12 @@ type StandIn struct {
 	Map     *MapSync
 	Network wire.Network
 	Random  func() uint64
-	// Occupant returns the node in a seat, or nil if the topology lacks it. Any goroutine may call it.
-	Occupant func(seat int) *topology.Node
+	// HasSites reports whether the cluster has sites.
+	HasSites func() bool
 	// IsUnanswered reports whether the last call to a peer has failed, whatever the peer has sent since.
 	IsUnanswered func(seat int) bool
+	// Called returns when the latest call to a peer began, and whether it is still in flight.
+	Called func(seat int) (time.Time, bool)
 	// Hurry ends the pause before the next call to a peer.
 	Hurry func(seat int)
 
@@ -65,10 +70,8 @@ func (s *StandIn) Step(syncTime time.Duration, isUrgent bool) {
 		s.Node.Greet(partner)
 		s.Loop.Due(s.greeted.Add(pairGreetEvery))
 	}
-	if isUrgent && s.Loop.Due(s.urged.Add(urgentGreetEvery)) {
-		s.urged = s.Loop.Now
-		s.Node.Greet(learner)
-		s.Loop.Due(s.urged.Add(urgentGreetEvery))
+	if isUrgent {
+		s.urge(learner)
 	}
 	// A partner that answers every call too late commits nothing, though its own calls arrive.
 	isSilent := s.IsAway(partner) || s.IsUnanswered(partner) && s.Node.Leader() == s.Seat
@@ -80,14 +83,29 @@ func (s *StandIn) Step(syncTime time.Duration, isUrgent bool) {
 	case s.stuck.IsZero() || s.commit != status.Commit.Index:
 		s.stuck, s.commit = s.Loop.Now, status.Commit.Index
 	}
-	if s.Node.StandIn() != raft.None && (isUrgent || s.Loop.Due(s.stuck.Add(StandInAfter+standInSyncs*syncTime))) {
+	patience := StandInAfter
+	if called, isCalling := s.Called(partner); s.HasSites() && (isSilent || isCalling && s.Loop.Due(called.Add(siteStandInAfter))) {
+		patience = siteStandInAfter
+		s.urge(learner)
+	}
+	if s.Node.StandIn() != raft.None && (isUrgent || s.Loop.Due(s.stuck.Add(patience+standInSyncs*syncTime))) {
 		s.Loop.Start(&s.job, "a reseed", func() error { return s.reseed(s.Loop.Ctx, learner) })
+	}
+}
+
+// urge asks a learner that answers again and again how far it has come.
+func (s *StandIn) urge(learner int) {
+	if !s.IsAway(learner) && s.Loop.Due(s.urged.Add(urgentGreetEvery)) {
+		s.urged = s.Loop.Now
+		s.Node.Greet(learner)
+		s.Loop.Due(s.urged.Add(urgentGreetEvery))
 	}
 }
 
 // reseed runs beside the loop. If it fails, the MapSync learns the outcome, or thaws the replica.
 func (s *StandIn) reseed(ctx context.Context, learner int) error {
-	noted, err := s.AskMap(ctx, placer.Request{Shard: s.Shard, Detours: true})
+	req := placer.Request{Shard: s.Shard, Detours: true, Absent: s.Occupant(raft.Third(s.Seat, learner))}
+	noted, err := s.AskMap(ctx, req)
 	if err != nil {
 		return err
 	}
@@ -105,7 +123,8 @@ func (s *StandIn) reseed(ctx context.Context, learner int) error {
 	if record.Reseed, err = s.freezeLearner(ctx, learner, record.Reseed); err != nil {
 		return err
 	}
-	recorded, err := s.AskMap(ctx, placer.Request{Shard: s.Shard, Detours: true, Record: record})
+	req.Record = record
+	recorded, err := s.AskMap(ctx, req)
 	if err == nil && recorded.Row.IsCurrent(record.Reseed.History.ID) {
 		// This ends the session, and with it any request of the MapSync's, which may be waiting at the absent one.
 		s.Loop.Tell(func() {

@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// maxSitePause is how long writes in the other sites may wait when a site or a link fails.
+const maxSitePause = 3 * time.Second
+
+func TestTheFirstSiteThatIsUpLeads(t *testing.T) {
+	long.Only(t)
+	inRegion(t, options{}, 4, func(r *region) {
+		time.Sleep(5 * time.Second)
+		if wait := r.medianWait(0); wait >= 2*siteTrips["xy"] {
+			r.t.Errorf("a write in the lead site takes %v, which is two round trips", wait)
+		}
+		powerOn := r.powerOff("x")
+		r.awaitLeadIn("y")
+		time.Sleep(10 * time.Second)
+		r.requirePauses("x is off", maxSitePause, "x")
+		powerOn()
+		r.awaitLeadIn("x")
+		r.requirePauses("x returns", time.Second, "x")
+	})
+}
+
+// The site that leads the map returns from a power cut, and a second site dies after the gap.
+// There is next to nothing to catch up with. In the first 200 ms the site's nodes are still starting, and its placers
+// count only by their disks, so the map has to wait out the dead site once.
+func TestASiteThatHasJustReturnedStandsInQuickly(t *testing.T) {
+	long.Only(t)
+	const whileStarting = 5 * time.Second
+	for gap, limit := range map[time.Duration]time.Duration{
+		0: whileStarting, 50 * time.Millisecond: whileStarting, 100 * time.Millisecond: whileStarting,
+		300 * time.Millisecond: maxSitePause, 500 * time.Millisecond: maxSitePause, 8 * time.Second: maxSitePause,
+	} {
+		t.Run(gap.String(), func(t *testing.T) {
+			t.Parallel()
+			for seed, second := range []string{"y", "z"} {
+				inRegion(t, options{seed: uint64(seed)}, 12, func(r *region) {
+					powerOn := r.powerOff("x")
+					r.awaitFences()
+					powerOn()
+					time.Sleep(gap)
+					r.powerOff(second)
+					took := r.awaitSaves(0)
+					if r.t.Log(took); took > limit {
+						r.t.Errorf("%s: %v", writesPause, took)
+					}
+				})
+			}
+		})
+	}
+}
+
+// blackOut cuts the power of the sites in an order, and gives it back to all but one.
+// It calls tamper while all are dark.
+func (r *region) blackOut(order string, gap time.Duration, dead string, tamper func()) (revive func()) {
+	powerOn := map[string]func(){}
+	for _, site := range order {
+		powerOn[string(site)] = r.powerOff(string(site))
+		time.Sleep(gap)
+	}
+	time.Sleep(5 * time.Second)
+	tamper()
+	for _, site := range r.topology.Sites {
+		if site != dead {
+			powerOn[site]()
+		}
+	}
+	return powerOn[dead]
+}
+
+// rootOutside returns a root that is not in a site.
+func (r *region) rootOutside(site string) int {
+	return slices.IndexFunc(r.topology.Tier(1), func(n *topology.Node) bool { return n.Rack != site })
+}
+
+// Every order of a blackout, with every site dead in turn. The dead site then returns, perhaps with entries that were never
+// acknowledged.
+func TestABlackoutThatLeavesASiteDeadNeedsNoOperator(t *testing.T) {
+	long.Only(t)
+	orders := map[time.Duration][]string{0: {"xyz"}} // without a gap, all orders are the same
+	for _, gap := range []time.Duration{7 * time.Millisecond, 3 * time.Second, 30 * time.Second} {
+		orders[gap] = []string{"xyz", "xzy", "yxz", "yzx", "zxy", "zyx"}
+	}
+	for gap, orders := range orders {
+		for seed, order := range orders {
+			for _, dead := range []string{"x", "y", "z"} {
+				t.Run(fmt.Sprintf("%s,%v,%s", order, gap, dead), func(t *testing.T) {
+					t.Parallel()
+					inRegion(t, options{seed: uint64(seed)}, 3, func(r *region) {
+						r.awaitRoundUnderWay()
+						revive := r.blackOut(order, gap, dead, func() {})
+						took := r.awaitSaves(r.rootOutside(dead))
+						if r.t.Logf("writes resume after %v", took.Round(time.Millisecond)); took > maxBlackoutWait {
+							r.t.Errorf("%s: %v", writesPause, took)
+						}
+						r.requireShown()
+						revive()
+						r.awaitReady(r.seated()...)
+					})
+				})
+			}
+		}
+	}
+}
+
+const maxBlackoutWait = 30 * time.Second
+
+// awaitRoundUnderWay returns at a moment when site x has synced an entry that site y has not.
+func (r *region) awaitRoundUnderWay() {
+	r.awaitEvery(time.Millisecond, "in a round", func() bool { return r.lastIn("y").Less(r.lastIn("x")) })
+}
+
+// replicaIn returns shard 0's replica in a site.
+func (r *region) replicaIn(site string) int {
+	return slices.IndexFunc(r.machines, func(m *machine) bool { return m.node.Rack == site })
+}
+
+func (r *region) lastIn(site string) raft.Position { return r.machines[r.replicaIn(site)].view().Last }
+
+// notaryOf returns the machine of a replica's first notary.
+func (r *region) notaryOf(replica int) int {
+	name := r.live(replica).notaries.Names()[0]
+	return slices.IndexFunc(r.machines, func(m *machine) bool { return m.node.Name == name })
+}
+
+// Site x leads and dies. Shard 0's last writes are only there and in y, since z has missed them. No root remembers them.
+func TestABadDiskInABlackoutLosesNothing(t *testing.T) {
+	long.Only(t)
+	for name, test := range map[string]struct {
+		victim func(*region) int
+		// waits says that shard 0 must wait for x if the disk is old, and if it is empty.
+		waits [2]bool
+	}{
+		"the replica with the writes": {func(r *region) int { return r.replicaIn("y") }, [...]bool{true, true}},
+		"the replica without them":    {func(r *region) int { return r.replicaIn("z") }, [...]bool{false, false}},
+		"a notary":                    {func(r *region) int { return r.notaryOf(r.replicaIn("y")) }, [...]bool{false, true}},
+	} {
+		for i, kind := range []string{"old", "empty"} {
+			t.Run(name+","+kind, func(t *testing.T) {
+				t.Parallel()
+				inRegion(t, options{}, 1, func(r *region) {
+					r.forgetLastSaved()
+					victim := test.victim(r)
+					old := r.backup(victim)
+					time.Sleep(time.Second)
+					mend := r.impose(false, func(r route) bool { return linkOf(r) == "xz" })
+					time.Sleep(500 * time.Millisecond)
+					revive := r.blackOut("xyz", 0, "x", func() {
+						if mend(); kind == "old" {
+							r.restore(victim, old)
+						} else {
+							r.wipe(victim)
+						}
+					})
+					r.pauses()
+					time.Sleep(time.Minute)
+					if hasWaited := len(r.senders[1].waits) == 0; hasWaited != test.waits[i] {
+						r.t.Errorf("that the shard has waited for x is %v:\n%s", hasWaited, r.describe())
+					}
+					r.requireShown()
+					revive()
+					r.awaitSaves(1)
+				})
+			})
+		}
+	}
+}
