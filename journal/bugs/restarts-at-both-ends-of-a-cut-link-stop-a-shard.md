@@ -1,6 +1,6 @@
 # Restarts at both ends of a cut link stop a shard
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed.
 
 **Found by** an independent tester (a model), on real processes in three sites.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A replica that restarts must hear both other voters before it votes again. [The way around a cut link](../leading-around-a-cut-link.md), `isStrandedByCut`, has the leader fence that replica and add it anew. Here only one replica still votes, so there is no leader.
 
-**Fix.** None was tried. The likeliest is to let the third replica relay the calls of a recovery, so that each of the two hears the other's own answer. That would need no leader.
+**Fix.** A replica that recovers, knows no leader and cannot call a peer has the third replica pass its Raft calls on. Each of the two then hears the other's own answer, so the rules of recovery are unchanged. The third replica also calls the sender back, which the receiver cannot do.
 
-**Test.** `TestReplicasRestartAtBothEndsOfACutLink` in `internal/storage/replica` is expected to fail.
+**Test.** `TestReplicasRestartAtBothEndsOfACutLink` and `TestABlackoutBesideACutLinkNeedsNoOperator` in `internal/storage/replica`.

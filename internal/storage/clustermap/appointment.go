@@ -60,7 +60,8 @@ func (r *Row) appoint(req Appointing) {
 		oldest := slices.IndexFunc(others, func(other Appointment) bool { return !slices.Contains(r.Mark.Nodes[:], other.Node) })
 		others = slices.Delete(others, oldest, oldest+1)
 	}
-	r.Appointments = append(others, a)
+	others = append(others, a)
+	r.Appointments = others
 }
 
 // ForgetAppointments is for a map that may have lost changes. Its appointments might name notaries that have been replaced.

@@ -24,9 +24,12 @@ import (
 
 const (
 	callTimeout = time.Second
+	// A promise goes to the notary that has last been the quicker, and to the other only after hedgeAfter.
+	// Sending every promise to both would double their syncs.
+	hedgeAfter = 10 * time.Millisecond
 	// retryEvery is the pause after a call to a notary, or to the map, has failed.
 	retryEvery = 250 * time.Millisecond
-	// refreshEvery is how often an idle replica repeats its promise, so that a notary on an old or empty disk has it again.
+	// refreshEvery is how often each notary is sent the promise anyway, so that one on an old or empty disk has it again.
 	refreshEvery = 10 * time.Second
 	// replaceAfter is how long one notary may fail while the other answers. A restart takes less.
 	replaceAfter = 3 * time.Second
@@ -77,6 +80,8 @@ type panel struct {
 	clustermap.Appointment
 	// noted is what at least one of them has synced.
 	noted raft.Promise
+	// quicker is the one that was the first to sync it.
+	quicker int
 	// For each, due wakes its sender, and failingSince is when its calls began to fail, or zero.
 	due          []chan struct{}
 	failingSince []time.Time
@@ -119,7 +124,7 @@ func (c *Client) Note(ctx context.Context, p raft.Promise) error {
 	if c.want(p) {
 		return ctx.Err()
 	}
-	timeout := time.NewTimer(noteTimeout)
+	timeout, isHedged := time.NewTimer(hedgeAfter), false
 	defer timeout.Stop()
 	for !c.want(p) {
 		select {
@@ -127,7 +132,12 @@ func (c *Client) Note(ctx context.Context, p raft.Promise) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-timeout.C:
-			return errors.New("neither its notaries nor the map answer")
+			if isHedged {
+				return errors.New("neither its notaries nor the map answer")
+			}
+			c.hedge()
+			isHedged = true
+			timeout.Reset(noteTimeout)
 		}
 	}
 	return ctx.Err()
@@ -139,15 +149,30 @@ func (c *Client) want(p raft.Promise) bool {
 	defer c.mu.Unlock()
 	if !c.wanted.Covers(p) {
 		if c.wanted = c.wanted.With(p); c.panel != nil {
-			for _, due := range c.panel.due {
-				flow.Signal(due)
-			}
+			c.panel.wake(c.panel.noted == raft.Promise{}) // a proof needs a record at each
 		}
 	}
 	if c.panel == nil {
 		return !c.wasSuperseded || p == raft.Promise{}
 	}
 	return len(c.panel.Notaries) == 0 || c.panel.noted.Covers(p)
+}
+
+func (c *Client) hedge() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.panel != nil {
+		c.panel.wake(true)
+	}
+}
+
+// wake has the promise sent to the quicker notary, or to all.
+func (p *panel) wake(all bool) {
+	for i, due := range p.due {
+		if all || i == p.quicker {
+			flow.Signal(due)
+		}
+	}
 }
 
 // Recall returns a promise that covers all that any process of the replica has acted on. No earlier process can
@@ -375,6 +400,9 @@ func (c *Client) sendOnce(ctx context.Context, p *panel, i int) (ok bool) {
 	defer c.mu.Unlock()
 	switch {
 	case err == nil:
+		if !p.noted.Covers(promise) {
+			p.quicker = i
+		}
 		p.noted, p.failingSince[i] = p.noted.With(promise), time.Time{}
 		flow.Signal(c.progress)
 	case p.failingSince[i].IsZero():

@@ -272,3 +272,15 @@ func (s *schedule) cutOneLink() {
 	}
 	s.insist()
 }
+
+// C never stops, and reaches both of the others throughout.
+func TestReplicasRestartAtBothEndsOfACutLink(t *testing.T) {
+	long.Only(t)
+	inShardLedByA(t, 1, func(s *shard) {
+		s.cut(s.machines[A].node, s.machines[B].node)
+		s.await("led by C", func() bool { return s.leading() == C })
+		s.crash(A, B)
+		s.start(A, B)
+		s.requireWritable()
+	})
+}

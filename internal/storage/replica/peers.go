@@ -65,7 +65,9 @@ type contact struct {
 	unanswered bool
 	// ignoresPings says that the last ping has got neither an answer nor a receipt, and no call has been answered since.
 	ignoresPings bool
-	greeted      time.Time
+	// isForwarded says that the latest call has gone through the third replica.
+	isForwarded bool
+	greeted     time.Time
 	// halvings keep the calls to a slow peer small enough to arrive.
 	halvings int
 	middling int // the calls of that size that were neither quick nor slow
@@ -165,8 +167,9 @@ func (m *messenger) callPeers() {
 		}
 		timeout := callTimeout + time.Duration(bytes)*time.Second/slowestLink
 		c.isLong = timeout > longCall
-		node := c.node
-		m.loop.Workers.Go(func() { m.call(peer, node, encoded, timeout) })
+		c.isForwarded = c.isForwarded != c.unanswered && m.mayForward(peer) // each way is kept until it fails
+		node, isForwarded := c.node, c.isForwarded
+		m.loop.Workers.Go(func() { m.call(peer, node, encoded, timeout, isForwarded) })
 	}
 }
 
@@ -206,11 +209,17 @@ func (m *messenger) decode(from raft.NodeID, encoded []byte) (envelope, error) {
 	return e, m.checkVersion(e)
 }
 
-func (m *messenger) call(peer int, node raft.NodeID, request []byte, timeout time.Duration) {
+func (m *messenger) call(peer int, node raft.NodeID, request []byte, timeout time.Duration, isForwarded bool) {
 	ctx, cancel := context.WithTimeout(m.loop.Ctx, timeout)
 	defer cancel()
 	var reply envelope
-	encoded, err := m.peers.callNode(ctx, node, wire.Raft, request)
+	var encoded []byte
+	var err error
+	if isForwarded {
+		encoded, err = m.forward(ctx, peer, node, request)
+	} else {
+		encoded, err = m.peers.callNode(ctx, node, wire.Raft, request)
+	}
 	if err == nil {
 		reply, err = m.decode(node, encoded)
 	}
@@ -252,6 +261,8 @@ func (m *messenger) endCall(peer int, reply envelope, err error) {
 		}
 	case wire.IsTwin(err):
 		m.loop.End(err)
+	case c.isForwarded: // the direct call has said more about the peer
+		m.miss(peer, c.called, c.err)
 	case !fault.Is(err, fault.MemoryBudget): // such a peer is only busy
 		m.miss(peer, c.called, err)
 	}
@@ -313,13 +324,18 @@ func (r *Replica) answerRaft(ctx context.Context, sender *topology.Node, request
 	if err != nil {
 		return nil, err
 	}
-	from := e.From
-	isPeer := from != s.self && s.view.Load().occupants[from] == e.Node
+	isPeer := e.From != s.self && s.view.Load().occupants[e.From] == e.Node
 	if isPeer {
 		if err := s.identities.recognise(ctx, e.Header); err != nil {
 			return nil, err
 		}
 	}
+	return s.answerEnvelope(ctx, e, isPeer)
+}
+
+// answerEnvelope gives a request to the Raft node. isPeer says that it is from the very process that has its sender's seat.
+func (s *session) answerEnvelope(ctx context.Context, e envelope, isPeer bool) ([]byte, error) {
+	from := e.From
 	return eventloop.Ask(ctx, s.Loop, func() func() []byte {
 		if !isPeer || s.node.Occupant(from) != e.Node {
 			reply := envelope{Message: s.guests.answer(&e), to: from}

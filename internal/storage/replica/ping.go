@@ -141,7 +141,9 @@ func (p *pinger) pingLeader(leader int) {
 			if errors.Is(err, context.DeadlineExceeded) { // it may still be heard from, through a slow link
 				p.leadership.TimedOut(began.Add(took), leader, took)
 			}
-			p.contacts[leader].ignoresPings = !isReading
+			if p.contacts[leader].ignoresPings = !isReading; !isReading {
+				p.leadership.Unreached(p.loop.Now)
+			}
 			if p.contacts[leader].heard.Before(began) {
 				p.miss(leader, began, err)
 			}

@@ -203,9 +203,9 @@ func (s *shard) machinesIn(site string) []int {
 }
 
 // awaitLeadIn waits until a site leads every shard.
-func (r *region) awaitLeadIn(site string) time.Duration {
+func (r *region) awaitLeadIn(site string) {
 	r.t.Helper()
-	return r.await("led by site "+site, func() bool {
+	r.await("led by site "+site, func() bool {
 		return !slices.ContainsFunc(r.seated(), func(i int) bool {
 			node := r.machines[i].node
 			return node.Rack == site && r.status(i).Leader != node.Name

@@ -192,6 +192,8 @@ func Open(cfg Config) (*Replica, error) {
 	wire.HandleJSON(cfg.Network, wire.HoldsSaved, r.answerHoldsSaved)
 	wire.HandleJSON(cfg.Network, wire.EditedSince, r.answerEdited)
 	wire.HandleJSON(cfg.Network, wire.ConfirmCutoff, r.answerCutoff)
+	r.handlePeer(forwardCall, (*session).answerForward)
+	r.handlePeer(forwardedCall, (*session).answerForwarded)
 	r.handlePeer(lacksCall, (*session).answerLacks)
 	r.handlePeer(wire.Halt, (*session).answerHalt)
 	r.handlePeer(wire.Ping, func(s *session, _ context.Context, _ int, request []byte) ([]byte, error) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -173,5 +174,95 @@ func TestABadDiskInABlackoutLosesNothing(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// Without sites, this waits for the dead replica. See TestAReplicaRestartsOnItsOwnDiskBesideADeadOne.
+func TestAReplicaWithNotariesRestartsBesideADeadOne(t *testing.T) {
+	inRegion(t, options{}, 1, func(r *region) {
+		r.crash(r.replicaIn("x"), r.replicaIn("y"))
+		r.start(r.replicaIn("y"))
+		r.awaitSaves(1)
+	})
+}
+
+func TestABlackoutBesideACutLinkNeedsNoOperator(t *testing.T) {
+	long.Only(t)
+	for seed, link := range []place{"xy", "xz", "yz"} {
+		inRegion(t, options{seed: uint64(seed)}, 2, func(r *region) {
+			mend := r.impose(false, link.carries)
+			r.blackOut("xyz", 0, "", func() {})
+			if took := r.awaitSaves(0); took > maxBlackoutWait {
+				r.t.Errorf("%s: %v", writesPause, took)
+			}
+			mend()
+		})
+	}
+}
+
+// The leader's notaries fail, and then those of the nearest follower. Those that they have afterwards outlast a blackout.
+func TestWritesGoOnWhileNotariesFail(t *testing.T) {
+	long.Only(t)
+	inRegion(t, options{}, 1, func(r *region) {
+		for _, site := range []string{"x", "y"} {
+			replica := r.replicaIn(site)
+			others := slices.DeleteFunc(r.machinesIn(site), func(i int) bool { return i == replica })
+			r.machines[others[0]].faults.hung.begin()
+			time.Sleep(20 * time.Second)
+			r.requirePauses("one notary hangs", 100*time.Millisecond)
+			r.machines[others[0]].resume()
+			r.await("given two notaries", func() bool { return len(r.live(replica).notaries.Names()) == 2 })
+			r.isolate(others[0])
+			r.isolate(others[1])
+			time.Sleep(20 * time.Second)
+			r.requirePauses("both are cut off", maxSitePause)
+			r.healAll()
+			r.await("given two notaries", func() bool { return len(r.live(replica).notaries.Names()) == 2 })
+		}
+		r.blackOut("xyz", 0, "z", func() {})
+		r.awaitSaves(0)
+	})
+}
+
+// The replica in y goes on without notaries, and its disk is then put back to the last moment that they know of.
+func TestNotariesThatWereDismissedProveNothing(t *testing.T) {
+	long.Only(t)
+	inRegion(t, options{}, 1, func(r *region) {
+		r.forgetLastSaved()
+		replica := r.replicaIn("y")
+		name := r.machines[replica].node.Name
+		mend := r.impose(false, func(r route) bool {
+			return linkOf(r) == "xz" || r.from.Name == name && strings.HasPrefix(r.method, "notary.")
+		})
+		time.Sleep(300 * time.Millisecond)
+		old := r.backup(replica)
+		r.awaitSaves(0)
+		r.awaitSaves(0)
+		revive := r.blackOut("xyz", 0, "x", func() { mend(); r.restore(replica, old) })
+		time.Sleep(time.Minute)
+		r.requireShown()
+		if status := r.status(replica); !status.Blocked || !strings.Contains(status.Waiting, "it had no notaries") {
+			r.t.Errorf("the old disk does not wait: %+v", status)
+		}
+		revive()
+		r.awaitSaves(1)
+	})
+}
+
+// A machine dies in one site while another site is dark, and stays dead. Its shard goes on once the dark site is back.
+func TestAMachineDiesWhileASiteIsDark(t *testing.T) {
+	long.Only(t)
+	for seed, dark := range []string{"x", "y", "z"} {
+		inRegion(t, options{seed: uint64(seed), healAfter: 20 * time.Second}, 2, func(r *region) {
+			powerOn := r.powerOff(dark)
+			r.awaitFences()
+			r.kill(r.replicaIn(r.topology.Sites[(seed+1)%3]))
+			r.pass(time.Minute)
+			powerOn()
+			if took := r.awaitSaves(0); took > maxBlackoutWait {
+				r.t.Errorf("%s: %v", writesPause, took)
+			}
+			r.requireShown()
+		})
 	}
 }

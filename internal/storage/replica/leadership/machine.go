@@ -88,7 +88,7 @@ type Report struct {
 	LacksLink bool
 	// Sync is how long its log takes to sync, and Apply how long a committed entry waits for its store.
 	Sync, Apply Delay
-	// Slow is a leader's finding about its shard, or the complaint of a pair's follower or learner.
+	// Slow is a leader's finding about its shard, or the complaint of a follower or learner.
 	Slow Slowness
 }
 

@@ -160,7 +160,7 @@ func (m *Machine) compare() {
 	}
 	rival, waited := m.peer(best), p.apply.age(m.now)
 	p.bearable = maxLost + handOverSyncs*rival.Sync.Peak
-	if cause := m.complaintOfPartner(); cause != NotSlow {
+	if cause := m.complaintOfFollowers(); cause != NotSlow {
 		p.lost, p.lostTo = p.bearable+maxLost, cause
 	}
 	if m.now.Sub(rival.Heard) < reportLife {

@@ -20,7 +20,7 @@ func (m *Machine) choosePreferred() {
 		for _, peer := range raft.Peers(m.Self) {
 			// After a blackout, a peer that is still recovering is about to be there.
 			isStarting := !m.election.hadLeader && m.peer(peer).Reachable && peer != m.shard.Excluded
-			if (isStarting || m.couldLead(peer)) && m.shard.Ranks[peer] < m.shard.Ranks[chosen] {
+			if (isStarting || m.couldLead(peer) && m.reaches(peer)) && m.shard.Ranks[peer] < m.shard.Ranks[chosen] {
 				chosen = peer
 			}
 		}

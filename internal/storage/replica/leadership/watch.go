@@ -44,6 +44,8 @@ type watch struct {
 	cause                   Cause
 	// refusedUntil is how long it is distrusted for having said that it reaches no follower.
 	refusedUntil time.Time
+	// unreachedUntil is how long this replica tells it that calls to it are lost.
+	unreachedUntil time.Time
 	// firstSlow and lastSlow are the times of the latest run of slow pings.
 	firstSlow, lastSlow time.Time
 	// sluggish is when a ping last took padAfter, or a peer complained. wantsPadded says that it was the latest, and was small.
@@ -66,6 +68,7 @@ func (m *Machine) Pinged(now time.Time, peer int, roundTrip, stall time.Duration
 	}
 	trips.observe(now, roundTrip)
 	if peer == m.shard.Leader {
+		m.watch.unreachedUntil = time.Time{}
 		m.Served()
 	}
 }
@@ -80,6 +83,12 @@ func (m *Machine) PingsWanted(now time.Time, follower int) int {
 
 // Refused reports that the leader has said that it reaches no follower. Its answers to other calls do not change that.
 func (m *Machine) Refused(now time.Time) { m.watch.refusedUntil = now.Add(distrustFor) }
+
+// Unreached reports a ping of the leader that has got neither an answer nor a receipt.
+//
+// A firewall may drop only the connections to a leader's site. Its own calls then keep ending every campaign, while no
+// writer from another site reaches it. So both followers complain in their replies, and the leader hands over.
+func (m *Machine) Unreached(now time.Time) { m.watch.unreachedUntil = now.Add(distrustFor) }
 
 // Served reports that the leader's own calls arrive again.
 func (m *Machine) Served() { m.watch.refusedUntil = time.Time{} }
@@ -202,25 +211,32 @@ func (m *Machine) Doubts() bool {
 	return third == m.shard.Excluded || !m.needsBoth() && m.peer(third).Reachable
 }
 
-// complaint returns what the follower of a pair finds its leader slow at, if anything.
+// complaint returns what a follower tells its leader that it is slow at, if anything.
+// Of three voters, the followers depose a slow leader themselves, and complain only of one that they cannot call.
 func (m *Machine) complaint(now time.Time) Slowness {
 	w, leader := &m.watch, m.shard.Leader
+	if !m.needsBoth() && leader != raft.None && now.Before(w.unreachedUntil) {
+		return Slowness{leader, SlowLink}
+	}
 	if !m.needsBoth() || leader == raft.None || !now.Before(w.distrustedUntil) {
 		return Slowness{}
 	}
 	return Slowness{leader, w.cause}
 }
 
-// complaintOfPartner returns what the leader of a pair has lately been told that it is slow at.
-func (m *Machine) complaintOfPartner() Cause {
-	if !m.needsBoth() {
-		return NotSlow
+// complaintOfFollowers returns what a leader has lately been told that it is slow at, by every follower that votes.
+func (m *Machine) complaintOfFollowers() (cause Cause) {
+	for _, peer := range raft.Peers(m.Self) {
+		p := m.peer(peer)
+		if peer == m.shard.Excluded {
+			continue
+		}
+		if p.Term != m.shard.Term || p.Slow.Replica != m.Self || p.Slow.Cause == NotSlow || m.now.Sub(p.Heard) > reportLife {
+			return NotSlow
+		}
+		cause = p.Slow.Cause
 	}
-	p := m.peer(raft.Third(m.Self, m.shard.Excluded))
-	if p.Term != m.shard.Term || p.Slow.Replica != m.Self || m.now.Sub(p.Heard) > reportLife {
-		return NotSlow
-	}
-	return p.Slow.Cause
+	return cause
 }
 
 // judgeStall takes the stall that a ping, sent at the given time, has found.
@@ -242,6 +258,7 @@ func (m *Machine) watchLeader() {
 	w := &m.watch
 	if w.term != m.shard.Term {
 		w.term, w.slowPings, w.distrustedUntil, w.lastSlow = m.shard.Term, 0, time.Time{}, time.Time{}
+		w.unreachedUntil = time.Time{}
 		m.Served()
 	}
 	if m.shard.Excluded == m.Self { // what it has measured across its absence would excuse any leader

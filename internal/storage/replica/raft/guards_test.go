@@ -89,3 +89,16 @@ func TestAMarkShowsThatTheShardHasLeftVersion4(t *testing.T) {
 		t.Errorf("it is at version %d", n.State().Version)
 	}
 }
+
+// A crash has come between the sync of the entries and that of the state.
+func TestAStartNotesTheLeapsThatARosterShowsToBeCommitted(t *testing.T) {
+	const leapt = 5000
+	log := NewLog(Base{})
+	log.Add(Entry{Position: Position{Term: 2, Index: 1}})
+	log.Add(rosterEntry(Roster{Term: leapt, Index: 2, Seat: 2, Nodes: founders}))
+	log.Add(rosterEntry(Roster{Term: leapt, Index: 3, Seat: 2, Full: true, Nodes: founders}))
+	n := New(Config{Node: 1, Founders: founders, Incarnation: 1, State: State{Term: 2, Vote: None}, Log: log, Commit: 1})
+	if branch := n.Branch(); branch != (Position{Term: leapt, Index: 2}) {
+		t.Errorf("its branch is %v", branch)
+	}
+}

@@ -268,6 +268,8 @@ func TestGuardsCatchMutants(t *testing.T) {
 			"n.state.Vote = n.self //", "//"},
 		"TestAMarkShowsThatTheShardHasLeftVersion4": {"history.go",
 			"if row.Mark.IsNamed() {", "if false {"},
+		"TestAStartNotesTheLeapsThatARosterShowsToBeCommitted": {"node.go",
+			"n.noteLeaps(known)", ""},
 		"TestAStandInBeginsAfterItsLearnersTerm": {"stand_in.go",
 			"r.Roster.Term = max(r.Roster.Term, leap(learner.Term, uint64(r.History.ID)))", ""},
 	} {

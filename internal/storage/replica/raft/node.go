@@ -60,7 +60,9 @@ func New(cfg Config) *Node {
 	}
 	// A roster is appended only once the one before it is committed.
 	if last := n.lastRoster(); last.Index > n.commit {
-		n.commit = max(n.commit, n.log.rosterAt(last.Index-1).Index)
+		known := max(n.commit, n.log.rosterAt(last.Index-1).Index)
+		n.noteLeaps(known) // a crash may have come between saving those entries and saving the state
+		n.commit = known
 	}
 	n.Update() // the disk has all of it, but the next Update needs to know its commit
 	n.noteFounding()
