@@ -138,8 +138,12 @@ func (r *runningTotal) sumKernel() kernel {
 			}
 			loops.SumSideBySide(&sums, run.Values, starts, n)
 			for i, rest := range starts[:count] {
-				if n > 0 && isFinite(sums.Rounded[i]) && isFinite(sums.Lost[i]) {
-					r.count, r.value, r.compensation, rest = float64(n), sums.Rounded[i], sums.Lost[i], rest+n
+				if sum, lost := sums.Rounded[i], sums.Lost[i]; n > 0 && isFinite(math.Abs(sum)+math.Abs(lost)) {
+					if rest += n; rest == int(ranges[i].hi) {
+						out[i] = r.op.ofSum(sum, lost, float64(n))
+						continue
+					}
+					r.count, r.value, r.compensation = float64(n), sum, lost
 				}
 				if r.add(run.Values[rest:ranges[i].hi]); r.count > 0 {
 					out[i] = r.finish()
@@ -157,11 +161,19 @@ func (r *runningTotal) finish() float64 {
 	switch {
 	case r.op == totalCount:
 		result = r.count
-	case r.op == totalSum && !math.IsInf(r.value, 0), r.overflowed:
+	case r.overflowed:
 		result = r.value + r.compensation
-	case r.op == totalAvg:
-		result = r.value/r.count + r.compensation/r.count
+	case r.op == totalSum && !math.IsInf(r.value, 0), r.op == totalAvg:
+		result = r.op.ofSum(r.value, r.compensation, r.count)
 	}
 	*r = runningTotal{op: r.op}
 	return result
+}
+
+// ofSum returns the sum or the average of so many terms, given their compensated sum.
+func (op totalOp) ofSum(sum, compensation, count float64) float64 {
+	if op == totalAvg {
+		return sum/count + compensation/count
+	}
+	return sum + compensation
 }
