@@ -31,8 +31,11 @@ const (
 	frameMax = 128 << 10
 	// windowHorizon is longer than it takes to replace a node, so the tiers above rarely notice that.
 	windowHorizon = 500 * time.Millisecond
-	// A window that reads ahead holds two large frames at least. A witness needs no more.
+	// A window that reads ahead holds two large frames at least.
 	readAheadMin, readAheadMax = 2 * inflight.LargeFrame, 4 * frameMax
+	// A witness sends a few bytes for each series, so its frames stay too small to wait among the grants for data.
+	// In another site it would count there as a large frame, for a long round trip.
+	witnessAhead = inflight.LargeFrame
 	// runBytes covers a run's stack, and the state of its inputs is inputBytes each.
 	runBytes   = 16 << 10
 	inputBytes = 1 << 10
@@ -100,7 +103,7 @@ func (r *streamRun) windowLimits(req stream.Request, role quorum.Role) flow.Wind
 	case r.req.readAhead > 0 && role == quorum.Data:
 		limits.Floor, limits.ReadsAhead = r.req.readAhead, true
 	case r.req.readAhead > 0 && role == quorum.Witness:
-		limits.Floor, limits.ReadsAhead = readAheadMin, true
+		limits.Floor, limits.ReadsAhead = witnessAhead, true
 	case req.Content == stream.Digests:
 		limits.Floor = digestFloor
 	}
@@ -113,7 +116,7 @@ func (r *streamRun) windowLimits(req stream.Request, role quorum.Role) flow.Wind
 func (e *Engine) floor(j streamJob) int64 {
 	window, witness := j.leastWindow(), digestFloor
 	if j.readAhead > 0 {
-		window, witness = j.readAhead, readAheadMin
+		window, witness = j.readAhead, witnessAhead
 	}
 	each := window
 	if j.Tier == 1 {
