@@ -45,6 +45,11 @@ func limit(file, old, broken, test, symptom string) mutation {
 	return mutation{"link/inflight/" + file, old, broken, "link/inflight", test, symptom}
 }
 
+// resampler breaks a promql.Resampler, which is compared with the plan's own operators.
+func resampler(old, broken, symptom string) mutation {
+	return mutation{"promql/resampler.go", old, broken, "promql", "TestAResamplerGivesThePlansPointsAndWarnings", symptom}
+}
+
 var mutations = map[string]mutation{
 	// These give wrong answers.
 	"an input skips a millisecond":   slip("query/input.go", "in", 1, "wrong answer"),
@@ -292,6 +297,17 @@ var mutations = map[string]mutation{
 	"a roll call does not wait while answers come": {"query/rollcall.go", " || len(silent) < before-before/8", "",
 		"query", "TestARollCallWaitsWhileAnswersCome", "blamed"},
 	"an input moves to a suspect": script("query/hedge/choose.go", "node == nil || rank != healthy", "node == nil || rank < 0", "move"),
+
+	// These give a task that resamples wrong points, or lose a warning.
+	"a sample stands for a millisecond too long": resampler("s.newest.time+s.window.Range-1", "s.newest.time+s.window.Range", "points, want"),
+	"a later sample is passed over":              resampler("times[steps] <= end+int64(steps-1)*interval", "false", "points, want"),
+	"a resumed series begins again":              resampler("s.span.firstWanted(s.window.Grid, s.key)", "0", "points, want"),
+	"integers on two scales are mixed":           resampler("if s.scale != scale {", "if s.scale = scale; false {", "points, want"),
+	"a resumed series is called sparse":          resampler(" && !bytes.Equal(s.key, s.span.after.Key)", "", "the warnings are"),
+	"a batch forgets the series that it continues": {"transfer/encode/resample.go", "if b.continuesSeries {", "if false {",
+		"transfer/encode", "TestResamplingWritesWhatThePointsThemselvesWould", "rows"},
+	"a task takes over encoders of another shape": {"transfer/encode/bounded.go", " || s.Layout != p.Layout", "",
+		"transfer/encode", "TestAWorkspaceCarriesNothingOver", "another file"},
 
 	// These make queues long, or leave links idle.
 	"grants pass the limiter": {"link/transport/grant.go", "g.Frame < inflight.LargeFrame &&", "g.Frame < inflight.LargeFrame<<10 &&",

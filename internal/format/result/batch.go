@@ -26,9 +26,8 @@ type loan struct {
 
 func (l *loan) end() int { return l.at + l.to - l.from }
 
-// Grow makes room for n bytes at once. Growing to some megabytes by itself, b would copy five times as much.
-// b must be empty. Unlike slices.Grow, make leaves fresh pages untouched, and most batches need under half of them.
-func (b *Batch) Grow(n int) { b.records = make([]byte, 0, n) }
+// BatchIn returns an empty Batch that uses the memory of room, as far as that goes.
+func BatchIn(room []byte) Batch { return Batch{records: room[:0]} }
 
 // Gather copies the records out of their frames, and returns them. They are valid until b is planned again.
 func (b *Batch) Gather() []byte {

@@ -13,7 +13,6 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
-	"kestrelgrid.example/sluice/internal/promql"
 )
 
 type (
@@ -31,11 +30,8 @@ type Encoding struct {
 	Batch result.Size
 
 	columns table.Columns
-	// batchRoom is what each batch gets from the start, where that memory is reserved anyway.
-	batchRoom int
-	// resampling, if set, makes the rows from points, and newRows then stands in for NewEncoder.
-	resampling *promql.Resampling
-	newRows    func() integerRows
+	// bounded, if set, stands in for NewEncoder.
+	bounded *BoundedParquet
 }
 
 // Nothing only verifies.
@@ -78,34 +74,6 @@ func Parquet(columns table.Columns, plainValues bool, layout table.Layout) Encod
 	return inRows(columns, parquet.BlockSamples, func() (rows, adder) {
 		return fromIntegers(inLayout(newParquetEncoder(columns, plainValues), layout, parquet.BlockSamples))
 	})
-}
-
-// BoundedParquet is Parquet for a server, which must know its memory.
-type BoundedParquet struct {
-	Columns     table.Columns
-	PlainValues bool
-	Layout      table.Layout
-	// An Encoder holds parquet.EncoderBytes(BlockSamples), and a batch ends after BatchBytes.
-	BlockSamples, BatchBytes int
-	// HasTime is the parquet.Encoder's.
-	HasTime func() bool
-	// Resampling, if set, says that the frames have the stored samples from which the rows are computed.
-	// A Pipeline then holds a promql.Resampler for each Encoder, and one more.
-	Resampling *promql.Resampling
-}
-
-// Encoding returns the encoding that p describes.
-func (p BoundedParquet) Encoding() Encoding {
-	newRows := func() integerRows {
-		encoder := newParquetEncoder(p.Columns, p.PlainValues)
-		encoder.Limit(p.BlockSamples)
-		encoder.HasTime = p.HasTime
-		return inLayout(encoder, p.Layout, p.BlockSamples)
-	}
-	e := inRows(p.Columns, p.BlockSamples, func() (rows, adder) { return fromIntegers(newRows()) })
-	e.Batch.Bytes, e.Batch.KeyBytes, e.batchRoom = p.BatchBytes, p.BlockSamples/4, p.BatchBytes
-	e.resampling, e.newRows = p.Resampling, newRows
-	return e
 }
 
 func newParquetEncoder(columns table.Columns, plainValues bool) *parquet.Encoder {
@@ -182,30 +150,35 @@ func fromIntegers(to integerRows) (rows, adder) {
 }
 
 func inRows(columns table.Columns, blockSamples int, newRows func() (rows, adder)) Encoding {
-	e := Encoding{columns: columns}
-	// A batch overshoots by a series, and should still fit in one block: an encoder
-	// can begin a second block only in its turn, while all the others wait.
-	e.Batch = result.Size{Samples: blockSamples * 7 / 8, Bytes: blockSamples * 16, KeyBytes: table.MaxKeyBytes / 4}
-	e.NewEncoder = func(emit Emitter) Encoder {
+	return Encoding{Batch: batchFor(blockSamples), columns: columns, NewEncoder: func(emit Emitter) Encoder {
 		rows, add := newRows()
-		return func(records []byte) ([]byte, error) {
-			pending := false
-			for record, err := range stream.All(records) {
-				if err == nil && record.Kind() == stream.Piece {
-					err, pending = add(record), true
-				}
-				if err == nil && rows.Full() {
-					err, pending = emit(rows.Flush()), false
-				}
-				if err != nil {
-					return nil, err
-				}
+		return rowEncoder(rows, add, emit)
+	}}
+}
+
+// batchFor returns the size of a batch, which overshoots by a series, and should still fit in one block:
+// an encoder can begin a second block only in its turn, while all the others wait.
+func batchFor(blockSamples int) result.Size {
+	return result.Size{Samples: blockSamples * 7 / 8, Bytes: blockSamples * 16, KeyBytes: table.MaxKeyBytes / 4}
+}
+
+func rowEncoder(rows rows, add adder, emit Emitter) Encoder {
+	return func(records []byte) ([]byte, error) {
+		pending := false
+		for record, err := range stream.All(records) {
+			if err == nil && record.Kind() == stream.Piece {
+				err, pending = add(record), true
 			}
-			if !pending {
-				return nil, nil
+			if err == nil && rows.Full() {
+				err, pending = emit(rows.Flush()), false
 			}
-			return rows.Flush(), nil
+			if err != nil {
+				return nil, err
+			}
 		}
+		if !pending {
+			return nil, nil
+		}
+		return rows.Flush(), nil
 	}
-	return e
 }

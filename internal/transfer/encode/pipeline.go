@@ -70,8 +70,8 @@ type batch struct {
 // It calls stopFrames when it needs no more of them, for the sake of an encoder that waits for one.
 func (p *Pipeline) Run(ctx context.Context, encoders int, stopFrames func()) error {
 	p.taking = make(chan struct{}, 1)
-	if r := p.Encoding.resampling; r != nil {
-		p.Batcher.Points = r.MostPoints
+	if bounded := p.Encoding.bounded; bounded != nil && bounded.Resampling != nil {
+		p.Batcher.Points = bounded.Resampling.MostPoints
 	}
 	pool, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, stopFrames)
@@ -83,7 +83,11 @@ func (p *Pipeline) Run(ctx context.Context, encoders int, stopFrames func()) err
 
 func (p *Pipeline) encode(ctx context.Context) error {
 	var b batch
-	b.planned.Grow(p.Encoding.batchRoom)
+	var work *workspace
+	if bounded := p.Encoding.bounded; bounded != nil {
+		work = bounded.takeWorkspace()
+		b.planned = result.BatchIn(work.batchRoom)
+	}
 	var encode batchEncoder
 	emit := func(block []byte) error {
 		if err := b.turn.Wait(ctx); err != nil {
@@ -96,7 +100,7 @@ func (p *Pipeline) encode(ctx context.Context) error {
 		var last []byte
 		if len(b.records) > 0 {
 			if encode == nil { // a small export needs few encoders' buffers
-				encode = p.newEncoder(emit)
+				encode = p.newEncoder(work, emit)
 			}
 			var err error
 			if last, err = encode(ctx, &b); err != nil {
@@ -110,17 +114,26 @@ func (p *Pipeline) encode(ctx context.Context) error {
 			p.Batcher.Frames.Done(b.frame)
 		}
 	}
+	if work != nil {
+		work.release()
+	}
 	return nil
 }
 
 // A batchEncoder is an Encoder that also adds what it writes to the batch's span and columns.
 type batchEncoder func(context.Context, *batch) (last []byte, err error)
 
-func (p *Pipeline) newEncoder(emit Emitter) batchEncoder {
-	if p.Encoding.resampling != nil {
-		return (&resamplingEncoder{pipeline: p, emit: emit, rows: p.Encoding.newRows()}).encode
+func (p *Pipeline) newEncoder(work *workspace, emit Emitter) batchEncoder {
+	var encode Encoder
+	switch bounded := p.Encoding.bounded; {
+	case bounded == nil:
+		encode = p.Encoding.NewEncoder(emit)
+	case bounded.Resampling != nil:
+		return (&resamplingEncoder{pipeline: p, emit: emit, rows: work.open(bounded.HasTime)}).encode
+	default:
+		rows, add := fromIntegers(work.open(bounded.HasTime))
+		encode = rowEncoder(rows, add, emit)
 	}
-	encode := p.Encoding.NewEncoder(emit)
 	return func(_ context.Context, b *batch) ([]byte, error) {
 		if err := b.span.AddRecords(b.records); err != nil {
 			return nil, err

@@ -28,7 +28,7 @@ func (e *resamplingEncoder) encode(ctx context.Context, b *batch) (last []byte, 
 		}
 		e.resampler, p.unfinished = p.unfinished, nil
 	} else if e.resampler == nil {
-		e.resampler = p.Encoding.resampling.NewResampler()
+		e.resampler = p.Encoding.bounded.Resampling.NewResampler()
 	}
 	for record, err := range stream.All(b.records) {
 		if err == nil {

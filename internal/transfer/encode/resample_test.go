@@ -3,12 +3,16 @@ package encode
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"reflect"
+	"runtime/debug"
+	"slices"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/reuse"
 	"kestrelgrid.example/sluice/internal/format/parquet"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -86,6 +90,40 @@ func TestResamplingWritesWhatThePointsThemselvesWould(t *testing.T) {
 		want, wantRows := write(t, points, nil)
 		if !reflect.DeepEqual(got.State, want.State) || rows != wantRows || got.Columns.Load() != 1 || !got.BetweenSeries {
 			t.Errorf("agg %q: got %d rows, the columns %b and %+v, want %d rows and %+v", agg, rows, got.Columns.Load(), got.State, wantRows, want.State)
+		}
+	}
+}
+
+// Each run may get the workspaces of the one before, which had another shape, or failed with rows in its encoders.
+func TestAWorkspaceCarriesNothingOver(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // the collector empties the pool
+	key, _ := series.NewKey(series.Label{Name: "id", Value: "1"})
+	var sound pieces
+	sound.add(key, chunk.Samples{Times: []int64{1, 2, 3}, Values: []float64{4, 5, 6}})
+	damaged := append(slices.Clone(sound), stream.AppendPiece(nil, key, chunk.Summary{Count: 1, MinTime: 9, MaxTime: 9}, []byte{0}))
+	fileOf := func(frames pieces, shape BoundedParquet) (string, error) {
+		var out bytes.Buffer
+		shape.BlockSamples, shape.BatchBytes = 4<<10, 16<<10
+		file := parquet.NewWriter(&out, shape.Columns, shape.Layout)
+		p := &Pipeline{Encoding: shape.Encoding(), Write: file.Add, Written: func(int64, int64, bool) error { return nil }}
+		p.Batcher = result.Batcher{Frames: &frames}
+		err := errors.Join(p.Run(t.Context(), 1, func() {}), file.Finish())
+		return out.String(), err
+	}
+	shapes := []BoundedParquet{{}, {Columns: table.Columns{"id"}}, {Columns: table.Columns{"x"}}, {Layout: table.Layout{Micros: true}}}
+	for _, shape := range shapes {
+		idleWorkspaces = reuse.Pool[workspace]{}
+		want, _ := fileOf(sound, shape)
+		for _, before := range shapes {
+			for _, frames := range []pieces{sound, damaged} {
+				idleWorkspaces = reuse.Pool[workspace]{}
+				if _, err := fileOf(frames, before); (err == nil) != (len(frames) == len(sound)) {
+					t.Fatalf("%d pieces gave the error %v", len(frames), err)
+				}
+				if got, err := fileOf(sound, shape); err != nil || got != want {
+					t.Errorf("%+v after %+v and %d pieces: another file, or the error %v", shape, before, len(frames), err)
+				}
+			}
 		}
 	}
 }
