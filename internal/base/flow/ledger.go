@@ -14,15 +14,18 @@ import (
 // A pool fills its own bytes, and then common ones. No pool can take another's own, so however many
 // requests of one kind come, the other kinds go on.
 type Ledger struct {
-	size, common int64
-	queueLength  int
-	owner        string // of the memory, for error messages
-	places       places
-	crowded      atomic.Value // a chan struct{}, replaced under mu
+	size        int64
+	shares      [pools]share
+	queueLength int
+	owner       string // of the memory, for error messages
+	places      places
+	crowded     atomic.Value // a chan struct{}, replaced under mu
 
 	mu       sync.Mutex
 	pools    [pools]pool
+	common   int64 // the bytes that no pool owns
 	borrowed int64 // of common, by all pools
+	leased   int64 // of size
 	loans    map[*Loan]bool
 	lent     int64
 }
@@ -34,32 +37,50 @@ func NewLedger(capacity int64) *Ledger { return newLedger(capacity, queryShares)
 func NewStorageLedger(capacity int64) *Ledger { return newLedger(capacity, storageShares) }
 
 func newLedger(capacity int64, shares [pools]share) *Ledger {
-	l := &Ledger{size: capacity, common: capacity, queueLength: max(minQueueLength, int(capacity/bytesPerWaiter)), owner: "the server's"}
+	l := &Ledger{size: capacity, shares: shares, queueLength: max(minQueueLength, int(capacity/bytesPerWaiter)), owner: "the server's"}
 	l.crowded.Store(make(chan struct{}))
 	l.loans = make(map[*Loan]bool)
+	l.divide()
+	return l
+}
+
+// divide shares out the bytes that are not leased.
+func (l *Ledger) divide() {
+	capacity := l.size - l.leased
 	first := min(capacity, firstBytes)
-	for i, share := range shares {
+	l.common, l.borrowed = capacity, 0
+	for i, share := range l.shares {
 		l.pools[i].own = (first*share.first + (capacity-first)*share.rest) / 100
 		l.common -= l.pools[i].own
 	}
-	for i, share := range shares {
+	for i, share := range l.shares {
 		l.pools[i].limit = min(capacity*share.limit/100, l.pools[i].own+l.lendable(Pool(i)))
 	}
-	return l
+	for i := range l.pools {
+		l.borrowed += l.pools[i].borrowed()
+	}
 }
 
 // Capacity returns the part of a process's budget that its ledger may hand out.
 // The rest is for the runtime, idle connections and garbage not yet collected.
 func Capacity(budget int64) int64 { return (budget - 20<<20) * 7 / 10 }
 
-// Size returns what all pools can hold together.
+// Size returns what all pools can hold together, while nothing is leased.
 func (l *Ledger) Size() int64 { return l.size }
 
 // Own returns the bytes that only pool can hold.
-func (l *Ledger) Own(pool Pool) int64 { return l.pools[pool].own }
+func (l *Ledger) Own(pool Pool) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.pools[pool].own
+}
 
-// Limit returns the most that pool can ever hold.
-func (l *Ledger) Limit(pool Pool) int64 { return l.pools[pool].limit }
+// Limit returns the most that pool can hold, until a Lease changes.
+func (l *Ledger) Limit(pool Pool) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.pools[pool].limit
+}
 
 // Reserved returns the bytes that are reserved now.
 func (l *Ledger) Reserved() (bytes int64) {
@@ -143,7 +164,7 @@ func (l *Ledger) lendable(pool Pool) int64 {
 }
 
 func (l *Ledger) refusal(pool Pool, bytes int64) *fault.Error {
-	free, limit, remedy := l.free(pool), l.Limit(pool), "retry later"
+	free, limit, remedy := l.free(pool), l.pools[pool].limit, "retry later"
 	if bytes > limit {
 		remedy = "ask for less"
 	} else if bytes <= free {
@@ -180,7 +201,7 @@ func (r *Reservation) Resize(bytes int64) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if more > l.free(r.pool) {
-		if bytes > l.Limit(r.pool) {
+		if bytes > l.pools[r.pool].limit {
 			more = bytes // no retry can help
 		}
 		return l.refusal(r.pool, more)

@@ -52,7 +52,7 @@ func (l *Ledger) Try(ctx context.Context, pool Pool, bytes int64) (*Reservation,
 func (l *Ledger) claim(ticket *Ticket, pool Pool, bytes int64, wait func(<-chan struct{}) (willRetry bool)) (*Reservation, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if bytes > l.Limit(pool) || pool == Large && ticket.InteractiveOnly {
+	if bytes > l.pools[pool].limit || pool == Large && ticket.InteractiveOnly {
 		return nil, l.refusal(pool, bytes)
 	}
 	p, memory := &l.pools[pool], &Reservation{ledger: l, pool: pool, bytes: bytes}
