@@ -36,11 +36,18 @@ func divide(self *topology.Node) budget {
 		runtime: self.Memory*85/100 - 6<<20}
 	b.cores = int(self.Memory / bytesPerCore)
 	if self.Role == topology.Storage {
-		b.store, b.newLedger = b.ledger*6/10, flow.NewStorageLedger
+		b.store, b.newLedger = storeShare(b.ledger), flow.NewStorageLedger
 		b.ledger += repairBytes - b.store
 		b.connections /= 3 // only probes and links come
 	}
 	return b
+}
+
+// storeShare returns the part of a storage node's capacity that is always the store's. It may lease more from the ledger.
+// What requests need grows with a node's cores rather than its series, so a large node leaves them a smaller part.
+func storeShare(capacity int64) int64 {
+	first := min(capacity, flow.Capacity(2<<30))
+	return first*6/10 + (capacity-first)*85/100
 }
 
 // selectorQuota returns how much of a storage node's memory one query server lets

@@ -91,7 +91,8 @@ func (s *session) act(do *leadership.Actions) {
 // reportProgress lets package leadership time the store and the followers.
 func (s *session) reportProgress() {
 	status := s.node.Status()
-	at := leadership.Progress{Last: status.Last.Index, Commit: status.Commit.Index, Applied: s.store.Load().Applied()}
+	target := s.store.Load()
+	at := leadership.Progress{Last: status.Last.Index, Commit: status.Commit.Index, Applied: target.Applied(), IsPacedBySeal: target.IsPacedBySeal()}
 	for _, peer := range raft.Peers(s.self) {
 		held, _ := s.node.Peer(peer)
 		at.Held[peer] = held.Last.Index

@@ -70,7 +70,7 @@ func newStore(s *session) *datadir.Store {
 	return &datadir.Store{
 		Dir: s.dir, Identity: identity(cfg.Nodes.Snapshot(), cfg.Self), OnCorrupt: s.noteDamage,
 		Options: store.Options{
-			FS: cfg.fs, Memory: cfg.Memory - cfg.Memory/logShare, Ledger: cfg.Ledger, Log: cfg.Log,
+			FS: cfg.fs, Memory: cfg.Memory - logMemory(cfg.Memory), Ledger: cfg.Ledger, Log: cfg.Log,
 			DailyJobs: func() []daily.Job { return cfg.Nodes.Snapshot().DailyJobs(cfg.now()) },
 			OnDurable: s.Wake, Replicated: s.replicated, KeepWarm: true, Archive: cfg.Archive,
 			OnDamage: func(error) {

@@ -98,13 +98,12 @@ type limits struct {
 	segmentBytes, heldBackBytes int64
 }
 
-// logShare is the part of Config.Memory that is left to the log: a few batches, and the places of its entries.
-const logShare = 8
+// logMemory returns the part of Config.Memory that is left to the log: a few batches, and the places of its entries.
+func logMemory(memory int64) int64 { return min(memory/8, 12<<20+memory/32) }
 
 func limitsFor(memory int64) limits {
-	share := memory / logShare
 	return limits{
-		batchBytes: int(min(share/8, 2<<20)), entries: int(share / 64), spareBytes: 64 << 20, unflushedBytes: 64 << 20,
+		batchBytes: int(min(memory/64, 2<<20)), entries: int(memory / 512), spareBytes: 64 << 20, unflushedBytes: 64 << 20,
 	}
 }
 

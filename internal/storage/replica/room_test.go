@@ -291,7 +291,7 @@ func TestASlowRefillLeavesItsSourceMemory(t *testing.T) {
 		source := s.live(s.live(C).session.Load().refiller.Progress().Source).session.Load()
 		s.fill("y", 1000)
 		synctest.Wait()
-		if entries := source.log.Len(); entries*entryBytes > memory/logShare || s.status(C).Voting {
+		if entries := source.log.Len(); int64(entries*entryBytes) > logMemory(memory) || s.status(C).Voting {
 			s.t.Errorf("the source keeps %d entries, and C says %+v", entries, s.status(C))
 		}
 		s.machines[C].intercept(nil)
@@ -358,7 +358,7 @@ func TestAStuckStoreKeepsItsLogWithinItsMemory(t *testing.T) {
 				}
 			}
 			synctest.Wait()
-			if entries := ownLoop(s, stuck, func(r *session) int { return r.log.Len() }); entries*entryBytes > memory/logShare+entryBytes {
+			if entries := ownLoop(s, stuck, func(r *session) int { return r.log.Len() }); int64(entries*entryBytes) > logMemory(memory)+entryBytes {
 				s.t.Errorf("it keeps %d entries, and says %+v", entries, s.status(stuck))
 			}
 			s.machines[stuck].intercept(nil)

@@ -215,7 +215,7 @@ func (s *session) checkGate() {
 	r, status := &s.rounds, s.node.Status()
 	if status.Role == raft.Leader && (r.term != status.Term || r.history != status.History.ID) {
 		r.term, r.history, r.gate = status.Term, status.History.ID, status.Last.Index
-		s.queue.pending.Lead(r.gate, int(s.cfg.Memory/logShare/4))
+		s.queue.pending.Lead(r.gate, int(logMemory(s.cfg.Memory)/4))
 	}
 	r.current = status.Role == raft.Leader && s.store.Load().Applied() >= r.gate
 }

@@ -115,7 +115,7 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	s.entries = &logReader{loop: s.Loop, log: log, node: s.node, batchBytes: s.cfg.limits.batchBytes, onDamage: s.noteDamage}
 	s.room = &room{
 		self: s.self, log: log, store: s.store, node: s.node, contacts: &s.contacts, peers: s.peers, applier: s.applier,
-		maxEntries: s.cfg.limits.entries, logMemory: s.cfg.Memory / logShare,
+		maxEntries: s.cfg.limits.entries, logMemory: logMemory(s.cfg.Memory),
 	}
 	s.heir.Store(newHeir(s))
 	s.splitSource, s.cutter = newSplitting(s)

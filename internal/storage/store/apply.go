@@ -12,7 +12,6 @@ import (
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
-	"kestrelgrid.example/sluice/internal/storage/store/table"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
@@ -211,19 +210,19 @@ func decide(s *version.State, cmd []byte, left *version.Frozen) error {
 }
 
 // maxReplayCost bounds the time that it takes to apply a memtable's commands again after a
-// crash. The unit is a live sample, which takes about 50 ns.
+// crash, for each of the replayWorkers. The unit is a live sample, which takes about 50 ns.
 const maxReplayCost = 112 << 20
 
 // makeRoom freezes the active memtable if it is full, and waits until the memtables fit their memory.
 func (s *Store) makeRoom(ctx context.Context) error {
 	v := s.versions.Current()
 	m := v.Active
-	if s.sealed.presence.bytes.Load() > 0 && s.indexBytes(v) > s.versions.Budget.Indexes() {
+	if s.sealed.presence.bytes.Load() > 0 && s.memory.indexBytes(v) > s.versions.Budget.Indexes() {
 		s.sealed.forgetPresence()
 	}
-	limit, total := s.memtableLimits(v)
-	full := m.Bytes.Load() > limit || m.ReplayCost+m.Samples.Moved()/samplesPerCost > maxReplayCost ||
-		m.Series.Len() >= table.MaxFresh || m.Samples.Crowded() || m.Stubs >= maxAttached
+	b := s.versions.Budget
+	full := s.memory.isFull(v) || m.ReplayCost+m.Samples.Moved()/samplesPerCost > maxReplayCost*int64(replayWorkers(b)) ||
+		m.Series.Len() >= b.FreshSeries() || m.Samples.Crowded() || m.Stubs >= maxAttached
 	if full {
 		if err := s.jobs.AwaitSeals(ctx, (*version.View).MaySealMore); err != nil {
 			return err
@@ -235,7 +234,7 @@ func (s *Store) makeRoom(ctx context.Context) error {
 	}
 	return s.jobs.AwaitSeals(ctx, func(v *version.View) bool {
 		_, count := v.CountFrozen()
-		return count == 0 || count < version.MaxFrozen && v.MemtableBytes() <= total
+		return count == 0 || count < version.MaxFrozen && s.memory.admits(v, s.jobs.SealProgress())
 	})
 }
 
@@ -245,7 +244,7 @@ func (s *Store) freeze(f version.Frozen) {
 	f.Memtable, f.End = s.versions.Current().Active, s.versions.Current().FrozenCopy(*state)
 	s.versions.Publish(func(v *version.View) {
 		v.Frozen = append(slices.Clip(v.Frozen), &f)
-		v.Active, v.Latest = version.NewMemtable(*state, f.Samples.Len()), f.End
+		v.Active, v.Latest = version.NewMemtable(*state, f.Samples.Successor()), f.End
 	})
 	s.lastEdit.Store(state.LastEdit)
 	s.applied.Store(state.Index)

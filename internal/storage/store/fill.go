@@ -45,10 +45,11 @@ type PastReader interface {
 	Samples(index int, times piece.Range) chunk.Samples
 }
 
-// SealInterval returns about how often a store seals, if so many series report each minute and memory is ample.
+// SealInterval returns about how often a node of 2 GiB seals, if so many series report each minute and memory is ample.
 func SealInterval(seriesCount int64) time.Duration {
 	const commandBytes = 6 // of a live sample
-	minutes := maxReplayCost * bytesPerCost / (bytesPerCost + commandBytes) / max(seriesCount, 1)
+	const workers = 2      // that replay a memtable, in a node of 2 GiB
+	minutes := workers * maxReplayCost * bytesPerCost / (bytesPerCost + commandBytes) / max(seriesCount, 1)
 	return min(time.Duration(max(minutes, 1))*time.Minute, maxMemtableAge)
 }
 

@@ -50,7 +50,7 @@ func (s *Store) findNumbers(v *version.View, ids []series.ID, numbers []uint64) 
 			numbers[i] = 0
 		}
 	}
-	s.cache.put(v.Generation(), ids, numbers, missed, s.versions.Budget.Cache())
+	s.cache.put(v.Generation(), ids, numbers, missed, false)
 	return nil
 }
 

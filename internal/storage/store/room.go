@@ -33,7 +33,7 @@ const memoryPerLogByte = 4
 // If the disk filled before that had ended, they would hold up all reads.
 func (s *Store) NeedsSeal(logBytes int64) bool {
 	v := s.versions.Current()
-	_, total := s.memtableLimits(v)
+	_, total := s.memory.limits(v)
 	if len(v.Frozen) == 0 {
 		total += s.versions.Budget.Command() // what mayOverdraw allows, so that a store which keeps pace holds up no write
 	}
@@ -46,12 +46,15 @@ func (s *Store) NeedsSeal(logBytes int64) bool {
 // IsSealing reports whether a memtable waits for the end of its seal.
 func (s *Store) IsSealing() bool { return len(s.versions.Current().Frozen) > 0 }
 
+// IsPacedBySeal reports whether Apply may be slow only because it keeps pace with a large seal that is under way.
+func (s *Store) IsPacedBySeal() bool { return s.jobs.IsAdvancingSeal() }
+
 // mayOverdraw reports whether a command may go into the memtables, although making room for it has failed with err.
 // If another program takes the room that was kept for a seal, the commands under way would otherwise hold up all
 // reads, and the deletion that frees the disk. No more follow, and the merges, whose memory they take, have stopped.
 func (s *Store) mayOverdraw(err error) bool {
 	v := s.versions.Current()
-	_, total := s.memtableLimits(v)
+	_, total := s.memory.limits(v)
 	_, count := v.CountFrozen()
 	return errors.Is(err, ErrFull) && count < version.MaxFrozen && v.MemtableBytes() <= total+s.versions.Budget.Command()
 }

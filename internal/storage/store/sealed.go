@@ -20,14 +20,15 @@ type sealedIndex struct {
 	presence presence
 	// isBuilding says that a comparison makes such a pass. The others do without meanwhile.
 	isBuilding atomic.Bool
-	// unbuiltBytes is set aside for the locator that it makes.
+	// unbuiltBytes is set aside for the locator or the gaps that it makes.
 	unbuiltBytes atomic.Int64
 }
 
 // mayHold is false only if f has no sample of a series in span. It needs x.mu.
 func (x *sealedIndex) mayHold(f *version.SegmentFile, number uint64, span piece.Range) bool {
 	return f.Times.Overlaps(span) && f.NumberRange().Has(number) &&
-		(!f.Covered.Load() || !x.newest.before(number, span.Start)) && (!x.presence.lists(f) || !x.presence.isEmpty(number, span))
+		(!f.Covered.Load() || !x.newest.before(number, span.Start)) && (!x.presence.lists(f) || !x.presence.isEmpty(number, span)) &&
+		!f.IsInGap(number, span)
 }
 
 // cover adds the newest times of a memtable that is being sealed. Now and then it calls rest, and comparisons get a turn.
@@ -105,7 +106,12 @@ func (s *Store) noteRead(v *version.View, f *version.SegmentFile, number uint64,
 	case !isListed:
 		build(&f.Unlisted, 64, s.listSegment)
 	}
-	if f.Locator.Load() == nil && f.IsLocal() {
+	switch {
+	case !f.IsLocal():
+	case inVain && f.Gaps.Load() == nil && version.IsOfOneDay(f) && f.GapsBytes() <= s.memory.locatorRoom(v):
+		// The pass decodes every chunk, so it has to spare more reads in a segment of long ones.
+		s.buildAfter(&f.WithoutGaps, (f.Fragments+f.Samples/64)/256, func() error { return s.findGaps(f, onProgress) })
+	case f.Locator.Load() == nil:
 		build(&f.Unlocated, 256, s.locateSegment)
 	}
 }
@@ -125,7 +131,7 @@ func (s *Store) coverSegment(v *version.View, f *version.SegmentFile, onProgress
 func (s *Store) listSegment(v *version.View, f *version.SegmentFile, onProgress func()) error {
 	x, p := &s.sealed, &s.sealed.presence
 	x.mu.Lock()
-	round, isListed, maxBytes := p.begin(), p.lists(f), p.bytes.Load()+s.versions.Budget.Indexes()-s.indexBytes(v)
+	round, isListed, maxBytes := p.begin(), p.lists(f), p.bytes.Load()+s.versions.Budget.Indexes()-s.memory.indexBytes(v)
 	if x.mu.Unlock(); isListed {
 		return nil
 	}
@@ -139,24 +145,38 @@ func (s *Store) listSegment(v *version.View, f *version.SegmentFile, onProgress 
 	return err
 }
 
-// locateSegment gives f a locator, if there is room beside those that are in use.
 func (s *Store) locateSegment(_ *version.View, f *version.SegmentFile, onProgress func()) error {
+	return s.buildIfRoom(f, f.LocatorBytes(), func() error {
+		locator, err := f.Open().Locator(onProgress)
+		if err == nil {
+			f.Locator.Store(locator)
+		}
+		return err
+	})
+}
+
+func (s *Store) findGaps(f *version.SegmentFile, onProgress func()) error {
+	return s.buildIfRoom(f, f.GapsBytes(), func() error {
+		gaps, err := f.Open().Gaps(onProgress)
+		f.Gaps.Store(gaps)
+		return err
+	})
+}
+
+// buildIfRoom gives f an index of so many bytes, if there is room beside those that are in use.
+func (s *Store) buildIfRoom(f *version.SegmentFile, bytes int64, build func() error) error {
 	v := s.versions.Current()
-	fits := func() bool { return v.LocatorBytes()+f.LocatorBytes() <= s.locatorRoom(v) }
-	if !fits() && f.LocatorBytes() <= s.locatorRoom(v) {
+	room := s.memory.locatorRoom(v)
+	if v.LocatorBytes()+bytes > room && bytes <= room {
 		v.DropUnusedLocators()
 	}
-	if !fits() {
+	if v.LocatorBytes()+bytes > room {
 		return nil
 	}
-	s.sealed.unbuiltBytes.Store(f.LocatorBytes())
+	s.sealed.unbuiltBytes.Store(bytes)
 	defer s.sealed.unbuiltBytes.Store(0)
-	locator, err := f.Open().Locator(onProgress)
-	if err == nil {
-		f.IsUsed.Store(true)
-		f.Locator.Store(locator)
-	}
-	return err
+	defer f.IsUsed.Store(true)
+	return build()
 }
 
 // A sealedFilter asks a sealedIndex about all segments of a view. Its methods need the index's lock.

@@ -66,7 +66,7 @@ type Options struct {
 	FS vfs.FS
 	// Memory bounds what the store holds, apart from open scans, batches and commands. The default is 256 MiB.
 	Memory int64
-	// Ledger, if set, lends its idle memory to caches for queries.
+	// Ledger, if set, lends its idle memory to caches for queries, and to the memtables of a store with many series.
 	Ledger *flow.Ledger
 	// OnDurable is called when Durable has risen, and OnDamage when a damaged file is found. Neither may block.
 	OnDurable func()
@@ -105,6 +105,7 @@ type Store struct {
 	recentEdits       recentEdits
 	cache             numberCache
 	warmer            warmer
+	memory            memory
 	sealed            sealedIndex
 	spareCores        spareCores
 
@@ -132,6 +133,8 @@ func Open(dir string, id version.Identity, opts Options) (*Store, error) {
 		Applied: s.Applied, LastEdit: s.LastEdit, Epoch: func() uint64 { return s.Mark().epoch }, Ledger: opts.Ledger,
 	})
 	s.Sweeper = sweep.New(s.versions, s.scanner)
+	s.memory.budget, s.memory.cache, s.memory.sealed, s.memory.lease = s.versions.Budget, &s.cache, &s.sealed, opts.Ledger.NewLease()
+	s.cache.init(s.memory.cacheLimit())
 	c := s.versions.Current().Checkpoint
 	s.machine.state = c.State.Clone()
 	s.applied.Store(c.State.Index)
@@ -142,7 +145,7 @@ func Open(dir string, id version.Identity, opts Options) (*Store, error) {
 	subjects := excerpt.LoadSubjects(s.opts.DailyJobs, s.opts.Log)
 	s.versions.Publish(func(v *version.View) { v.Subjects = subjects })
 	s.jobs = compact.New(s.versions, compact.Host{
-		Applied: s.Applied, IsScanned: s.scanner.IsBusy, HasSpareMemory: s.hasSpareMemory, OnDurable: opts.OnDurable, Tick: s.tick,
+		Applied: s.Applied, IsScanned: s.scanner.IsBusy, HasSpareMemory: s.memory.isSpare, OnDurable: opts.OnDurable, Tick: s.tick,
 		BeforeSeal: func(f *version.Frozen, rest func() error) error {
 			return s.sealed.cover(f, s.versions.Budget.Newest(), rest)
 		},
@@ -171,6 +174,7 @@ func (s *Store) Close() (err error) {
 		s.applying.Lock()
 		defer s.applying.Unlock()
 		s.scanner.Close()
+		s.memory.resize(0)
 		err = s.versions.Close()
 	})
 	return err
@@ -215,7 +219,7 @@ type Stats struct {
 // Stats returns the store's present size, without reading the disk.
 func (s *Store) Stats() Stats {
 	v := s.versions.Current()
-	stats := Stats{MinTime: math.MaxInt64, MemoryBytes: v.MemtableBytes() + s.indexBytes(v) + s.repeatBytes(v), ExcerptBytes: v.ExcerptBytes()}
+	stats := Stats{MinTime: math.MaxInt64, MemoryBytes: v.MemtableBytes() + s.memory.indexBytes(v) + s.memory.repeatBytes(v), ExcerptBytes: v.ExcerptBytes()}
 	include := func(times piece.Range) {
 		if times.End >= v.Latest.Purged {
 			stats.MinTime = min(stats.MinTime, max(times.Start, v.Latest.Purged))

@@ -30,6 +30,7 @@ func (s *Store) tick() {
 	s.machine.recent = version.DayCounts{}
 	if v.DropUnusedLocators(); now.IsIdle() {
 		s.sealed.forgetPresence()
+		s.memory.shrinkToFit(v)
 	}
 
 	unsealed := !m.Changed.IsZero()
@@ -39,6 +40,9 @@ func (s *Store) tick() {
 	due := now.IsIdle() || holdsEndedDays || settlesMend || m.Replacements.LastReplacement > 0 || m.Stubs > 0 ||
 		m.Series.Len() >= table.ManyFresh || time.Since(m.Changed) >= maxMemtableAge
 	if unsealed && due && v.MaySealMore() {
+		if time.Since(m.Changed) >= maxMemtableAge {
+			s.memory.shrinkToFit(v)
+		}
 		s.freeze(version.Frozen{})
 		unsealed = false
 	}
@@ -47,5 +51,5 @@ func (s *Store) tick() {
 	hindered := s.versions.RetryDiscards() || !s.versions.UsesVersion3() || s.versions.SpareRoom() < s.Stats().DiskBytes || len(v.Tombstones)+len(v.Spent) > 0 ||
 		slices.ContainsFunc(v.Segments, func(f *version.SegmentFile) bool { return f.Moved.Pages > 0 })
 
-	q.EndTick(now, unsealed || hindered || v.LocatorBytes() > 0)
+	q.EndTick(now, unsealed || hindered || v.LocatorBytes() > 0 || s.memory.leased.Load() > 0)
 }

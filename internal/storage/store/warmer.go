@@ -89,7 +89,7 @@ func (w *warmer) warm() error {
 	for _, f := range v.Tables {
 		count += int(f.Len())
 	}
-	if room := capacityOf(slotsIn(s.versions.Budget.Cache())); count > room {
+	if room := s.cache.capacity(); count > room {
 		active, err := w.findActive(v, room)
 		if err != nil {
 			return err
@@ -100,7 +100,7 @@ func (w *warmer) warm() error {
 		}
 		s.cache.forget(isUnwanted)
 	}
-	s.cache.expect(count, s.versions.Budget.Cache())
+	s.cache.expect(count)
 	for _, f := range v.Tables {
 		if err := w.load(v.Generation(), f, isUnwanted); err != nil {
 			return err

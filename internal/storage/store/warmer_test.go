@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/model/series"
-	"kestrelgrid.example/sluice/internal/storage/store/budget"
 )
 
 // uncached counts the series from first up to end whose numbers a write would have to seek.
@@ -60,8 +59,8 @@ func TestAStoreWithMoreSeriesThanItsCacheKeepsTheActiveOnesWarm(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const memory, active = 2 << 20, 2000
-		room := capacityOf(slotsIn(budget.Budget(memory).Cache()))
 		s := newStore(t, Options{FS: vfs.NewMem(), Memory: memory})
+		room := s.cache.capacity()
 		saveMinute(t, s, model{}, 0, 3*room, epoch)
 		flush(t, s)
 		saveMinute(t, s, model{}, 0, active, time.Now().UnixMilli())
@@ -79,7 +78,7 @@ func TestAStoreWithMoreSeriesThanItsCacheKeepsTheActiveOnesWarm(t *testing.T) {
 		for i := range ids {
 			ids[i], numbers[i], indexes[i] = series.ID{Hi: random.Uint64()}, idle.Minimum(), i
 		}
-		s.cache.put(s.versions.Current().Generation(), ids, numbers, indexes, s.versions.Budget.Cache())
+		s.cache.put(s.versions.Current().Generation(), ids, numbers, indexes, true)
 		synctest.Wait()
 		if missed := uncached(s, 0, active); missed > 0 {
 			t.Errorf("series that came and went have pushed out %d active ones", missed)
@@ -97,7 +96,8 @@ func TestTheCacheOfNumbersKeepsTheOthersWhenSomeGo(t *testing.T) {
 			ids[i] = series.ID{Hi: random.Uint64()}
 			found[i] = cacheSlot{ids[i], uint64(i + 1)}
 		}
-		c.expect(0, 1<<20)
+		c.init(1 << 20)
+		c.expect(0)
 		if c.load(1, found) || !c.load(0, found) {
 			t.Fatal("only the cache's own generation must load")
 		}

@@ -123,7 +123,7 @@ func (w *writer) numberKeys(areNew bool) error {
 			added = append(added, i)
 		}
 	}
-	s.cache.put(w.view.Generation(), w.ids, numbers, added, s.versions.Budget.Cache())
+	s.cache.put(w.view.Generation(), w.ids, numbers, added, true)
 	w.commands.Numbers = numbers
 	return nil
 }
@@ -147,14 +147,19 @@ func (w *writer) addItems() error {
 				marked.Remove(items[i].Number)
 			}
 		}
-		for i := range items {
-			w.numbers[i] = items[i].Number
-		}
-		w.active.Samples.Warm(w.numbers[:len(items)], false)
+		w.warm(items)
 		if err := w.addWarm(items); err != nil {
 			return err
 		}
 	}
+}
+
+// warm loads the series of up to head.WarmSeries items into the processor's cache.
+func (w *writer) warm(items []command.Item) {
+	for i := range items {
+		w.numbers[i] = items[i].Number
+	}
+	w.active.Samples.Warm(w.numbers[:len(items)], false)
 }
 
 func (w *writer) addWarm(items []command.Item) (err error) {

@@ -225,7 +225,7 @@ func TestARepeatOfASealedSampleTakesOneReadAndNoRoom(t *testing.T) {
 				must(apply(s, deletion(s, hindrance, epoch, epoch+day)))
 				check(t, s.Flush(t.Context()))
 			}
-			limit, _ := s.memtableLimits(s.versions.Current())
+			limit, _ := s.memory.limits(s.versions.Current())
 			saveMinute(t, s, m, 0, count, epoch)
 			metered.pages.Store(0)
 			saveMinute(t, s, m, 0, count, epoch+minute)
@@ -233,7 +233,7 @@ func TestARepeatOfASealedSampleTakesOneReadAndNoRoom(t *testing.T) {
 			if reads := metered.pages.Load(); reads != count || hindrance != "" && len(v.Tombstones) == 0 {
 				t.Errorf("%d repeats took %d reads, beside %d tombstones", count, reads, len(v.Tombstones))
 			}
-			if now, _ := s.memtableLimits(v); now != limit || v.Active.Samples.Len() > 0 || v.Active.ReplayCost > count/100 {
+			if now, _ := s.memory.limits(v); now != limit || v.Active.Samples.Len() > 0 || v.Active.ReplayCost > count/100 {
 				t.Errorf("repeats have brought the seal forward: a limit of %d for %d, and a cost of %d", now, limit, v.Active.ReplayCost)
 			}
 		})

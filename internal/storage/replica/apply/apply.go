@@ -136,16 +136,38 @@ func (a *Applier) refill(ctx context.Context, needed uint64) {
 }
 
 func (a *Applier) applyBatch(ctx context.Context, t task) {
-	for _, e := range t.entries {
+	backlog := t.backlog()
+	for i, e := range t.entries {
 		// After a refill the store may be past the batch, or before it.
-		if e.Index != a.cfg.Store.Load().Applied()+1 {
+		target := a.cfg.Store.Load()
+		if e.Index != target.Applied()+1 {
 			continue
 		}
-		if result, ok := a.apply(ctx, e); ok {
+		if backlog != nil && target.ApplyBacklog(ctx, e.Index, backlog[i:]) > 0 {
+			a.failure.Store(nil)
+		} else if result, ok := a.apply(ctx, e); ok {
 			t.waiters.takeThrough(e.Index).answer(e.Position, Outcome{Result: result})
 		}
 	}
 	t.waiters.fail(errRefilled)
+}
+
+// backlogBytes of commands in one batch show that the replica is catching up.
+const backlogBytes = 3 << 19
+
+// backlog returns the commands of the task's entries, or nil if they are few or a proposer waits for one.
+func (t task) backlog() (commands [][]byte) {
+	bytes := 0
+	for _, e := range t.entries {
+		bytes += len(e.Command())
+	}
+	if bytes < backlogBytes || len(t.waiters) > 0 {
+		return nil
+	}
+	for _, e := range t.entries {
+		commands = append(commands, e.Command())
+	}
+	return commands
 }
 
 // apply applies one entry, however long that takes. It gives up if ctx ends, or the store is refilled instead.

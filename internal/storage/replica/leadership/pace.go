@@ -53,9 +53,10 @@ type Slowness struct {
 
 // pace is what a replica measures of itself and, while it leads, of its followers.
 type pace struct {
-	sync     gauge
-	lastSync time.Duration
-	apply    lag
+	sync          gauge
+	lastSync      time.Duration
+	apply         lag
+	isPacedBySeal bool
 	// copies measures how long each follower takes to hold the leader's entries.
 	copies [raft.Size]lag
 
@@ -76,6 +77,9 @@ type Progress struct {
 	Last, Commit, Applied uint64
 	// Held is the end of each peer's log.
 	Held [raft.Size]uint64
+	// IsPacedBySeal says that the store may wait for a large seal that is making progress.
+	// Each replica has those in its turn, so a hand-over would gain nothing.
+	IsPacedBySeal bool
 }
 
 // Synced reports a sync of the log, which has just ended.
@@ -99,6 +103,7 @@ func (m *Machine) WasBusy(took time.Duration) {
 // Advanced reports the replica's progress, whenever that may have changed.
 func (m *Machine) Advanced(now time.Time, at Progress) {
 	p := &m.pace
+	p.isPacedBySeal = at.IsPacedBySeal
 	p.lose(SlowStore, p.apply.update(now, at.Commit, at.Applied), p.applyBar, maxLostToApply)
 	for _, peer := range raft.Peers(m.Self) {
 		if m.leads() {
@@ -110,7 +115,7 @@ func (m *Machine) Advanced(now time.Time, at Progress) {
 }
 
 func (p *pace) lose(cause Cause, took, bar, most time.Duration) {
-	if bar > 0 && min(took, maxDelay) > bar {
+	if bar > 0 && min(took, maxDelay) > bar && (cause != SlowStore || !p.isPacedBySeal) {
 		p.lost, p.lostTo = p.lost+min(took, most), cause
 	}
 }

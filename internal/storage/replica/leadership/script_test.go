@@ -50,11 +50,12 @@ func TestScripts(t *testing.T) {
 }
 
 type script struct {
-	machine *Machine
-	shard   Shard
-	times   [raft.Size]map[string]time.Duration
-	applied uint64
-	stuck   bool
+	isSealing bool
+	machine   *Machine
+	shard     Shard
+	times     [raft.Size]map[string]time.Duration
+	applied   uint64
+	stuck     bool
 	// cut holds the links that are, isOld marks the replicas that take no probes, and probeEnds is when a probe times out.
 	cut        [raft.Size][raft.Size]bool
 	isOld      [raft.Size]bool
@@ -104,6 +105,8 @@ func (s *script) step(verb string, args []string) {
 	case "wait":
 		s.pass(duration(args[0]))
 		return
+	case "seal":
+		s.isSealing = true
 	case "stick":
 		s.stuck = true
 	case "catch":
@@ -287,7 +290,7 @@ func (s *script) probe(via int) {
 
 func (s *script) tick() {
 	s.callOverCuts()
-	at := Progress{Last: s.shard.Last.Index, Commit: s.shard.Commit.Index, Applied: s.applied}
+	at := Progress{Last: s.shard.Last.Index, Commit: s.shard.Commit.Index, Applied: s.applied, IsPacedBySeal: s.isSealing}
 	for i, p := range s.shard.Peers {
 		at.Held[i] = p.Last.Index
 	}

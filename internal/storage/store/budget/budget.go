@@ -10,7 +10,7 @@ import (
 type Budget int64
 
 // Job is what each seal or merge holds, apart from its cursors.
-func (b Budget) Job() int64 { return min(int64(b)/20, 16<<20) }
+func (b Budget) Job() int64 { return min(int64(b)/20, max(int64(b)/40, 6<<20)) }
 
 // Buffer is the size of each buffer of a file being written. A seal writes a few files at once.
 func (b Budget) Buffer() int { return int(min(max(b.Job()/16, 4<<10), 256<<10)) }
@@ -38,7 +38,11 @@ func (b Budget) HoldsTombstone(waiting int, held, bytes int64) bool {
 const FreeTombstoneBytes = 4 << 20
 
 // Cache limits the cache of series' numbers. Beyond it, more writes have to look at the disk.
-func (b Budget) Cache() int64 { return int64(b) / 7 }
+func (b Budget) Cache() int64 { return max(int64(b)/7, int64(b)/5-4<<20) }
+
+// FreshSeries is how many new series a memtable takes at most. A burst of them leaves
+// about as many tables to merge in a large store as in a small one.
+func (b Budget) FreshSeries() int { return int(max(b/3072, 1<<19)) }
 
 // Newest limits the bounds on each series' newest sealed sample.
 func (b Budget) Newest() int64 { return int64(b) / 8 }

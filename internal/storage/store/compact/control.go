@@ -20,3 +20,6 @@ func (q *Scheduler) Settle() (isTicking bool) {
 	defer q.mu.Unlock()
 	return q.timer != nil
 }
+
+// SealInParallelFrom gives seals a worker for each so many series. It must be called before the first seal.
+func (q *Scheduler) SealInParallelFrom(series int) { q.seriesPerWorker = series }

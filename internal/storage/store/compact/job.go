@@ -11,7 +11,6 @@ import (
 
 // A Job replaces or changes some files.
 type Job struct {
-	// A Kind says what a job does.
 	Kind     Kind
 	Segments []*version.SegmentFile
 	tables   []*version.TableFile

@@ -41,10 +41,15 @@ type Scheduler struct {
 	waiting     atomic.Int32 // the calls of await
 	leisureEnds atomic.Pointer[time.Time]
 
-	failedSeal atomic.Pointer[failedSeal]
+	progress     atomic.Pointer[sealProgress] // of the running seal
+	progressedAt atomic.Pointer[time.Time]
+	// seriesPerWorker is the constant, unless a test has lowered it.
+	seriesPerWorker int
+	failedSeal      atomic.Pointer[failedSeal]
 
-	mu      sync.Mutex    // comes before Store.mu, and also guards the handles' marks
-	changed chan struct{} // closed and replaced at each update
+	mu         sync.Mutex    // comes before Store.mu, and also guards the handles' marks
+	changed    chan struct{} // closed and replaced at each update
+	progressed chan struct{} // and this one at each step of a seal
 
 	sealing   bool
 	sealErr   error     // of the last seal; it is tried again at the next tick, or when someone waits for it
@@ -65,8 +70,9 @@ type Scheduler struct {
 // New returns a scheduler that has started nothing yet.
 func New(versions *version.Set, host Host) *Scheduler {
 	return &Scheduler{
-		versions: versions, host: host, changed: make(chan struct{}), failed: make(map[string]bool),
-		turns: []Queue{SegmentPurges, tablePurges, Rearrangements}, calendar: Calendar{delay: lastMergeDelay(versions.ID)},
+		versions: versions, host: host, changed: make(chan struct{}), progressed: make(chan struct{}), seriesPerWorker: seriesPerWorker,
+		failed: make(map[string]bool),
+		turns:  []Queue{SegmentPurges, tablePurges, Rearrangements}, calendar: Calendar{delay: lastMergeDelay(versions.ID)},
 	}
 }
 
@@ -256,7 +262,7 @@ func (q *Scheduler) await(ctx context.Context, ready func() (bool, error)) error
 	defer q.waiting.Add(-1)
 	for {
 		q.mu.Lock()
-		changed := q.changed
+		changed, progressed := q.changed, q.progressed
 		done, err := ready()
 		q.mu.Unlock()
 		if done || err != nil {
@@ -264,6 +270,7 @@ func (q *Scheduler) await(ctx context.Context, ready func() (bool, error)) error
 		}
 		select {
 		case <-changed:
+		case <-progressed:
 		case <-q.versions.Life.Done():
 		case <-ctx.Done():
 			return context.Cause(ctx)

@@ -2,6 +2,7 @@ package compact
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -37,18 +38,22 @@ func leisureOf(f *version.Frozen) time.Duration {
 // seal writes some frozen memtables to new files, and makes their last command the durable one.
 func (q *Scheduler) seal(c *version.Contents, batch []*version.Frozen) error {
 	var (
-		fresh      []*table.Fresh
-		tombstones []*version.Tombstone
-		days       version.DayCounts
-		replacing  version.Replacements
+		fresh             []*table.Fresh
+		tombstones        []*version.Tombstone
+		days              version.DayCounts
+		replacing         version.Replacements
+		series, newSeries int
 	)
 	for _, f := range batch {
 		fresh, replacing = append(fresh, f.Series), replacing.With(f.Replacements)
 		days.AddAll(&f.Days)
+		series, newSeries = series+f.Samples.Len(), newSeries+f.Series.Len()
 		if f.Tombstone != nil {
 			tombstones = append(tombstones, f.Tombstone)
 		}
 	}
+	progress := q.beginProgress(series + keyWeight*newSeries)
+	defer q.progress.Store(nil)
 	last := batch[len(batch)-1]
 	q.leisureEnds.Store(new(time.Now().Add(leisureOf(last))))
 	pace := q.NewThrottle(Seal)
@@ -56,9 +61,15 @@ func (q *Scheduler) seal(c *version.Contents, batch []*version.Frozen) error {
 	if last.IsCostly() {
 		deleted = last.Tombstone.Index - 1
 	}
-	r := read.New(nil, version.NewTombstoneSet(tombstones).Pick(func(t *version.Tombstone) bool { return t.Index <= deleted }), 0)
+	deletions := version.NewTombstoneSet(tombstones)
+	readers := make([]*read.Reader, 1+q.sealWorkers(series))
+	for i := range readers {
+		readers[i] = read.New(nil, deletions.Pick(func(t *version.Tombstone) bool { return t.Index <= deleted }), 0)
+		for _, f := range batch {
+			readers[i].AddMemtable(f.Memtable, false)
+		}
+	}
 	for _, f := range batch {
-		r.AddMemtable(f.Memtable, false)
 		if err := q.host.BeforeSeal(f, pace.rest); err != nil {
 			return err
 		}
@@ -70,11 +81,19 @@ func (q *Scheduler) seal(c *version.Contents, batch []*version.Frozen) error {
 	)
 	// A burst of new series waits for this, so the two kinds of file are written side by side.
 	writing.Go(func() {
-		keys, keysErr = output.WriteTable(q.versions, read.RowsOf(q.versions, read.TableCursors(nil, fresh, version.AllNumbers, nil)))
+		rows, note := read.RowsOf(q.versions, read.TableCursors(nil, fresh, version.AllNumbers, nil)), progress.counter()
+		keys, keysErr = output.WriteTable(q.versions, func(add func(table.Row) error) error {
+			return rows(func(row table.Row) error {
+				note(keyWeight)
+				return add(row)
+			})
+		})
 	})
 	segments, err := output.WriteSegments(q.versions, sealCuts(&days), func(w *output.SegmentWriter) error {
-		w.Pause = pace.rest
-		return w.Copy(c.Tables, fresh, r, version.AllTimes)
+		if w.Pause, w.OnSeries = pace.rest, progress.counter(); len(readers) > 1 {
+			return w.CopyMemtables(c.Tables, fresh, readers)
+		}
+		return w.Copy(c.Tables, fresh, readers[0], version.AllTimes)
 	})
 	writing.Wait()
 	stubs, stubsErr := q.sealAttached(last.End.Index)
@@ -106,4 +125,16 @@ func sealCuts(days *version.DayCounts) (cuts []int64) {
 		cuts = append(cuts, day, day+chunk.Window)
 	}
 	return slices.Compact(cuts)
+}
+
+// seriesPerWorker take a core about two seconds to seal.
+const seriesPerWorker, maxSealWorkers = 1 << 20, 8
+
+// sealWorkers returns how many goroutines should encode so many series, or 0 if the seal's own is enough.
+func (q *Scheduler) sealWorkers(series int) int {
+	workers := min(series/q.seriesPerWorker, runtime.GOMAXPROCS(0)-1, int(q.versions.Budget.Job()/2/output.WorkerBytes), maxSealWorkers)
+	if workers < 2 {
+		return 0
+	}
+	return workers
 }

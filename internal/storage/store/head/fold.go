@@ -69,7 +69,6 @@ func (f *folded) replace(i, j int, summary chunk.Summary, encoded []byte) {
 // Scratch is one goroutine's memory for changing or searching heads. The zero value is ready.
 type Scratch struct {
 	codec         piece.Codec
-	moved         []sample
 	tail          chunk.Scaled
 	merged, spare chunk.Samples
 	encoded       []byte

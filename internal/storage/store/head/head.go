@@ -23,7 +23,8 @@ type Head struct {
 	Times                   piece.Range
 	FirstNumber, LastNumber uint64
 
-	series, expect int
+	series int
+	expect int // the buckets that tails gets at the first write
 
 	tails index // of their last lines
 	lines arena
@@ -39,7 +40,14 @@ type Head struct {
 // New returns an empty head, which makes room for so many series at its first write.
 func New(expect int) *Head {
 	none := piece.Range{Start: math.MaxInt64, End: math.MinInt64}
-	return &Head{Times: none, FirstNumber: math.MaxUint64, expect: expect, lines: arena{expect: expect}}
+	return &Head{Times: none, FirstNumber: math.MaxUint64, expect: expect / bucketRefs, lines: arena{expect: expect}}
+}
+
+// Successor returns an empty head that expects the series of h, and a few more.
+func (h *Head) Successor() *Head {
+	next := New(h.series)
+	next.expect = h.tails.used + h.tails.used/32
+	return next
 }
 
 // Len returns the number of series.
@@ -88,7 +96,7 @@ func (h *Head) AddSamples(items []command.Item, scratch *Scratch) error {
 
 // reserve makes room for the tails of so many more series.
 func (h *Head) reserve(count int) {
-	h.tails.reserve(max(count, h.expect/bucketRefs))
+	h.tails.reserve(count + h.expect)
 	h.expect = 0
 }
 
@@ -100,7 +108,7 @@ func (h *Head) addToTail(number uint64, tail *uint32, t int64, v value.Scaled, s
 			h.overtaken = true
 		}
 	}
-	h.lines.add(tail, t, v, scratch)
+	h.lines.add(tail, t, v)
 	if h.lines.at(*tail).tailLen() < foldLength(number) {
 		return nil
 	}
@@ -134,4 +142,21 @@ func (h *Head) AddRun(number uint64, samples chunk.Samples, encoded []byte, scra
 		h.count(number)
 	}
 	return h.fold(number, samples, encoded, scratch)
+}
+
+// Push adds those of some single samples that only extend the last line of their series, and appends the others to rest.
+// Goroutines may push at once if no two have the same series. The caller must raise Times.End to cover them.
+// Their series should be warm.
+func (h *Head) Push(items, rest []command.Item) []command.Item {
+	for i := range items {
+		item := &items[i]
+		if last := h.tails.get(item.Number); last != 0 {
+			l, v := h.lines.at(last), value.ReadScaled(item.Value)
+			if item.Time > l.time() && l.tailLen()+1 < foldLength(item.Number) && l.extend(item.Time, v) {
+				continue
+			}
+		}
+		rest = append(rest, *item)
+	}
+	return rest
 }

@@ -1,7 +1,6 @@
 package head
 
 import (
-	"math/bits"
 	"unsafe"
 
 	"kestrelgrid.example/sluice/internal/base/huge"
@@ -14,7 +13,7 @@ import (
 // Numbers are given in turn and never again, so those of live series are dense at first, and
 // thin out with churn. The index takes from 7 bytes a series if they are dense, and from 43 if not.
 type index struct {
-	buckets []bucket // a power of two of them
+	buckets []bucket
 	used    int
 }
 
@@ -31,7 +30,7 @@ func keyOf(number uint64) uint64 { return number/bucketRefs + 1 }
 func (x *index) bytes() int64 { return int64(len(x.buckets)) * int64(unsafe.Sizeof(bucket{})) }
 
 // home keeps consecutive keys side by side, where they do not collide. There must be buckets.
-func (x *index) home(key uint64) *bucket { return &x.buckets[key&uint64(len(x.buckets)-1)] }
+func (x *index) home(key uint64) *bucket { return &x.buckets[uint32(key)%uint32(len(x.buckets))] }
 
 // probe returns a key's bucket, or the free one that it would take.
 // Its neighbours are likely taken too, so after a collision it goes on at random.
@@ -74,7 +73,7 @@ func (x *index) reserve(more int) {
 		return
 	}
 	old := x.buckets
-	x.buckets = huge.Make[bucket](1 << bits.Len(uint(needed)))
+	x.buckets = huge.Make[bucket](max(needed, len(old)*3/2))
 	for _, b := range old {
 		if b.key != 0 {
 			*x.probe(b.key) = b

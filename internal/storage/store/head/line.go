@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/varint"
 	"kestrelgrid.example/sluice/internal/storage/store/value"
@@ -13,8 +14,8 @@ import (
 //
 // Its values are integers with the same places. The newest sample is there in full, and each other
 // is a cell, which says how the sample after it differs: in time, beyond the step, and in value.
-// Both are zigzagged, and as wide as the line's largest needs. So a line holds 19 readings
-// of a meter that change by up to 32,767 of their last digit, 13 with jitter, or 5 full floats.
+// Both are zigzagged, and as wide as the line's largest needs. So a line holds 33 readings
+// of a meter that change by up to 255 of their last digit, 17 with a jitter of 100 ms, or 5 or 6 full floats.
 type line struct {
 	// data is the cells, and then the newest time. A cell is written and read as whole words, which may reach into that.
 	data     [cellsBytes + 8]byte
@@ -29,26 +30,57 @@ type line struct {
 
 const (
 	cellsBytes     = 36
-	maxLineSamples = cellsBytes + 1
+	maxLineSamples = 48
 )
 
-// widths has the bytes of a cell's time in its upper half, and those of its value in the lower.
+// widths has the code for the bits of a cell's time in its upper half, and that for its value in the lower.
 type widths uint8
+
+// codeBits has the bits that each code stands for.
+var codeBits = [16]uint8{0, 2, 4, 6, 7, 8, 9, 10, 12, 14, 16, 20, 24, 32, 56, 64}
+
+// largest is the largest number of each code, and codes has the least code for each count of bits.
+var largest, codes = func() (largest [16]uint64, codes [65]widths) {
+	for code, width := range slices.Backward(codeBits[:]) {
+		largest[code] = 1<<width - 1
+		for i := range width + 1 {
+			codes[i] = widths(code)
+		}
+	}
+	return largest, codes
+}()
 
 // widthsFor returns the least that hold these parts of a cell.
 func widthsFor(time, change uint64) widths {
-	return widths((bits.Len64(time)+7)/8<<4 | (bits.Len64(change)+7)/8)
+	return codes[bits.Len64(time)]<<4 | codes[bits.Len64(change)]
 }
 
-func (w widths) time() uint  { return uint(w >> 4) }
-func (w widths) value() uint { return uint(w & 15) }
+func (w widths) time() uint  { return uint(codeBits[w>>4]) }
+func (w widths) value() uint { return uint(codeBits[w&15]) }
 func (w widths) cell() uint  { return w.time() + w.value() }
 
 // holds reports whether a line has room for so many cells.
-func (w widths) holds(cells uint) bool { return cells*max(w.cell(), 1) <= cellsBytes }
+func (w widths) holds(cells uint) bool {
+	return cells*w.cell() <= 8*cellsBytes && cells < maxLineSamples
+}
 
-// largest is the largest number of each width.
-var largest = [16]uint64{0, 1<<8 - 1, 1<<16 - 1, 1<<24 - 1, 1<<32 - 1, 1<<40 - 1, 1<<48 - 1, 1<<56 - 1, 1<<64 - 1}
+// put writes a number of so many bits at a bit's offset. It overwrites up to eight bytes after it.
+func (l *line) put(at, width uint, number uint64) {
+	word, shift := l.data[at/8:at/8+8], at%8
+	le.PutUint64(word, uint64(word[0])&(1<<shift-1)|number<<shift)
+	if shift+width > 64 {
+		l.data[at/8+8] = byte(number >> (64 - shift))
+	}
+}
+
+// get returns a number of so many bits from a bit's offset, and whatever follows in its upper bits.
+func (l *line) get(at, width uint) uint64 {
+	number := le.Uint64(l.data[at/8:at/8+8]) >> (at % 8)
+	if at%8+width > 64 {
+		number |= uint64(l.data[at/8+8]) << (64 - at%8)
+	}
+	return number
+}
 
 var le = binary.LittleEndian
 
@@ -59,17 +91,22 @@ func (l *line) len() int        { return int(l.cells) + 1 }
 // tailLen counts the samples of l and of the lines before it.
 func (l *line) tailLen() int { return int(l.before) + l.len() }
 
+// extend adds a later sample, if the line has room for it.
+func (l *line) extend(t int64, v value.Scaled) bool {
+	integer, ok := v.With(l.places)
+	return ok && l.push(t, integer) || l.repack(t, v)
+}
+
 // push adds a later sample, if its cell fits as the line is.
 func (l *line) push(t, integer int64) bool {
 	time, change := varint.Zigzag(t-l.time()-int64(l.step)), varint.Zigzag(integer-l.integer)
 	w := l.widths
-	if time > largest[w.time()] || change > largest[w.value()] || !w.holds(uint(l.cells)+1) {
+	if time > largest[w>>4] || change > largest[w&15] || !w.holds(uint(l.cells)+1) {
 		return false
 	}
 	at := uint(l.cells) * w.cell()
-	le.PutUint64(l.data[at:at+8], time)
-	at += w.time()
-	le.PutUint64(l.data[at:at+8], change)
+	l.put(at, w.time(), time)
+	l.put(at+w.time(), w.value(), change)
 	l.setTime(t)
 	l.integer = integer
 	l.cells++
@@ -80,14 +117,14 @@ func (l *line) push(t, integer int64) bool {
 func (l *line) unpack(times, integers []int64) {
 	times, integers = times[:l.len()], integers[:l.len()]
 	t, integer, step, w := l.time(), l.integer, int64(l.step), l.widths
-	timeMask, valueMask := largest[w.time()], largest[w.value()]
+	timeMask, valueMask := largest[w>>4], largest[w&15]
+	timeBits, valueBits := w.time(), w.value()
 	at := uint(l.cells) * w.cell()
 	for i := len(times) - 1; i > 0; i-- {
 		times[i], integers[i] = t, integer
-		at -= w.value()
-		integer -= varint.Unzigzag(le.Uint64(l.data[at:at+8]) & valueMask)
-		at -= w.time()
-		t -= step + varint.Unzigzag(le.Uint64(l.data[at:at+8])&timeMask)
+		at -= timeBits + valueBits
+		integer -= varint.Unzigzag(l.get(at+timeBits, valueBits) & valueMask)
+		t -= step + varint.Unzigzag(l.get(at, timeBits)&timeMask)
 	}
 	times[0], integers[0] = t, integer
 }
@@ -104,7 +141,17 @@ func (l *line) repack(t int64, v value.Scaled) bool {
 	places := value.Unite(integers[:n], l.places, v)
 	times[n] = t
 	integers[n], _ = v.With(places)
+	return l.pack(times, integers, places)
+}
 
+// pack makes l the line of some samples, if they fit. A single one always does.
+func (l *line) pack(times, integers []int64, places value.Places) bool {
+	n := len(times) - 1
+	if n == 0 {
+		l.integer, l.step, l.widths, l.places, l.cells = integers[0], 0, 0, places, 0
+		l.setTime(times[0])
+		return true
+	}
 	least, most, changes := int64(math.MaxInt64), int64(0), uint64(0)
 	for i := range n {
 		least, most = min(least, times[i+1]-times[i]), max(most, times[i+1]-times[i])
@@ -115,11 +162,14 @@ func (l *line) repack(t int64, v value.Scaled) bool {
 	if !w.holds(uint(n)) {
 		return false
 	}
-	l.integer, l.step, l.widths, l.places, l.cells = integers[0], int32(step), w, places, 0
-	l.setTime(times[0])
-	for i := 1; i <= n; i++ {
-		l.push(times[i], integers[i])
+	timeBits, valueBits, at := w.time(), w.value(), uint(0)
+	for i := range n {
+		l.put(at, timeBits, varint.Zigzag(times[i+1]-times[i]-step))
+		l.put(at+timeBits, valueBits, varint.Zigzag(integers[i+1]-integers[i]))
+		at += timeBits + valueBits
 	}
+	l.integer, l.step, l.widths, l.places, l.cells = integers[n], int32(step), w, places, uint8(n)
+	l.setTime(times[n])
 	return true
 }
 
@@ -136,8 +186,8 @@ func (l *line) follow(previous *line, ref uint32) {
 	if integer, ok := (value.Scaled{Integer: l.integer, Places: l.places}).WithDecimals(previous.places); ok {
 		l.integer, l.places = integer, previous.places
 	}
-	const jitterBytes = 2 // more is a gap
-	if l.places == previous.places && previous.widths.time() <= jitterBytes {
+	const jitterBits = 16 // more is a gap
+	if l.places == previous.places && previous.widths.time() <= jitterBits {
 		l.step, l.widths = previous.step, previous.widths
 	}
 }

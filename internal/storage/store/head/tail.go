@@ -14,49 +14,56 @@ const maxTail = 128
 // them in one minute would stall the writes. So each has its own, though no less than a full node has when it seals.
 func foldLength(number uint64) int { return maxTail - int(number%(maxTail/2)) }
 
-// A sample is one that waits to be put into a tail again.
-type sample struct {
-	time  int64
-	value value.Scaled
-}
-
 // add puts a sample into the tail whose last line is *tail, in the place of any for the same time.
-func (a *arena) add(tail *uint32, t int64, v value.Scaled, w *Scratch) {
+// A late one changes only the line that it falls into, which may become several.
+func (a *arena) add(tail *uint32, t int64, v value.Scaled) {
 	if *tail == 0 || t > a.at(*tail).time() {
 		a.append(tail, t, v)
 		return
 	}
-	// Late samples are mostly a little late, so few lines are taken apart.
-	w.moved = w.moved[:0]
-	for ; *tail != 0 && a.at(*tail).time() >= t; *tail = a.release(*tail) {
-		var times, integers [maxLineSamples]int64
-		l := a.at(*tail)
-		l.unpack(times[:], integers[:])
-		for i, time := range slices.Backward(times[:l.len()]) {
-			w.moved = append(w.moved, sample{time, value.Scaled{Integer: integers[i], Places: l.places}})
+	ref := a.find(tail, t)
+	l := a.at(*ref)
+	var timeRoom, integerRoom [maxLineSamples + 1]int64
+	times, integers := timeRoom[:l.len()], integerRoom[:l.len()]
+	l.unpack(times, integers)
+	a.moved += int64(len(times))
+	places := value.Unite(integers, l.places, v)
+	integer, _ := v.With(places)
+	if i, found := slices.BinarySearch(times, t); found {
+		integers[i] = integer
+	} else {
+		times, integers = slices.Insert(times, i, t), slices.Insert(integers, i, integer)
+		for later := *tail; later != *ref; later = a.at(later).previous {
+			a.at(later).before++
 		}
 	}
-	a.moved += int64(len(w.moved))
-	placed := false
-	for _, s := range slices.Backward(w.moved) {
-		if !placed && s.time >= t {
-			a.append(tail, t, v)
-			placed = true
+	for {
+		n := len(times)
+		for !l.pack(times[:n], integers[:n], places) {
+			n = (n + 1) / 2
 		}
-		if s.time != t {
-			a.append(tail, s.time, s.value)
+		if times, integers = times[n:], integers[n:]; len(times) == 0 {
+			return
 		}
+		next := a.allocate()
+		*a.at(next) = line{previous: *ref, before: uint8(l.tailLen())}
+		*ref, l = next, a.at(next)
 	}
+}
+
+// find returns where a tail refers to its first line that ends at t or later, or else to its last.
+func (a *arena) find(tail *uint32, t int64) *uint32 {
+	for l := a.at(*tail); l.previous != 0 && a.at(l.previous).time() >= t; l = a.at(*tail) {
+		tail = &l.previous
+	}
+	return tail
 }
 
 // append is add for a sample that is later than all others.
 func (a *arena) append(tail *uint32, t int64, v value.Scaled) {
 	last := *tail
-	if last != 0 {
-		l := a.at(last)
-		if integer, ok := v.With(l.places); ok && l.push(t, integer) || l.repack(t, v) {
-			return
-		}
+	if last != 0 && a.at(last).extend(t, v) {
+		return
 	}
 	*tail = a.allocate()
 	l := a.at(*tail)
@@ -89,15 +96,12 @@ func (a *arena) read(tail uint32, dst *chunk.Scaled) {
 
 // valueAt returns the value that a tail has for t.
 func (a *arena) valueAt(tail uint32, t int64) (v value.Scaled, found bool) {
-	var l *line
-	for ; tail != 0 && a.at(tail).time() >= t; tail = l.previous {
-		var times, integers [maxLineSamples]int64
-		l = a.at(tail)
-		l.unpack(times[:], integers[:])
-		if times[0] <= t {
-			i, found := slices.BinarySearch(times[:l.len()], t)
-			return value.Scaled{Integer: integers[i], Places: l.places}, found
-		}
+	if tail == 0 || t > a.at(tail).time() {
+		return v, false
 	}
-	return v, false
+	var times, integers [maxLineSamples]int64
+	l := a.at(*a.find(&tail, t))
+	l.unpack(times[:], integers[:])
+	i, found := slices.BinarySearch(times[:l.len()], t)
+	return value.Scaled{Integer: integers[i], Places: l.places}, found
 }

@@ -62,6 +62,9 @@ type SegmentWriter struct {
 	Kept     KeptRows
 	Archived func(table.Row, *read.Reader, piece.Range) ([]piece.Remote, error)
 
+	// OnSeries, if set, is told of the series that Copy or CopyMemtables has passed.
+	OnSeries func(count int)
+
 	unpaused int
 }
 
@@ -154,7 +157,9 @@ func (w *SegmentWriter) Copy(files []*version.TableFile, fresh []*table.Fresh, r
 		if bytes.Equal(walk.Row.Key, w.Through.Key) {
 			span.End = w.Through.Time
 		}
-		err = w.copySeries(walk.Row, r, span)
+		if err = w.copySeries(walk.Row, r, span); w.OnSeries != nil {
+			w.OnSeries(1)
+		}
 		if err == nil {
 			err = cmp.Or(walk.Next(), w.Versions.Stopped())
 		}

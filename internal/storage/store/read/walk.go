@@ -113,7 +113,7 @@ func (w *Walk) Next() error {
 	}
 	if w.warmed == 0 {
 		w.warmed = min(len(w.ahead), head.WarmSeries)
-		w.Reader.warm(w.ahead[:w.warmed])
+		w.Reader.Warm(w.ahead[:w.warmed])
 	}
 	w.Row, w.ahead = w.ahead[0], w.ahead[1:]
 	w.warmed--
@@ -290,8 +290,8 @@ func (r *Reader) cold() bool { return r.Cursors.Cold() }
 // warmFrom is the number of series from which a memtable is larger than the processor's caches.
 const warmFrom = 8 << 10
 
-// warm loads some series of the large memtables into the processor's cache.
-func (r *Reader) warm(rows []table.Row) {
+// Warm loads up to head.WarmSeries series of the large memtables into the processor's cache.
+func (r *Reader) Warm(rows []table.Row) {
 	var room [head.WarmSeries]uint64
 	numbers := room[:0]
 	for _, row := range rows {

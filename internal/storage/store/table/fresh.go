@@ -2,19 +2,16 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-const (
-	// ManyFresh is the number of series from which a Fresh part should soon be written to a file.
-	// Every scan looks at each of them, and the first sorts them, which takes about 50 ms at this size.
-	ManyFresh = 1 << 17
-	// MaxFresh is the number at which it should be written at once. It is larger so that a burst leaves few files to merge.
-	MaxFresh = 4 * ManyFresh
-)
+// ManyFresh is the number of series from which a Fresh part should soon be written to a file.
+// Every scan looks at each of them, and the first sorts them, which takes about 50 ms at this size.
+const ManyFresh = 1 << 17
 
 // Fresh is the part of the table that is still in memory. It is safe for concurrent use.
 type Fresh struct {
@@ -119,18 +116,52 @@ func (f *Fresh) Cursor(selection *Selection) Cursor {
 // extendOrder returns the order of all keys, given that of the first ones.
 func extendOrder(old []uint32, keys []series.Key) []uint32 {
 	compare := func(a, b uint32) int { return bytes.Compare(keys[a], keys[b]) }
-	added := make([]uint32, len(keys)-len(old))
+	added := make([]sortEntry, len(keys)-len(old))
 	for i := range added {
-		added[i] = uint32(len(old) + i)
+		added[i].index = uint32(len(old) + i)
 	}
-	slices.SortFunc(added, compare)
+	sortByKey(added, keys, 0)
 	order := make([]uint32, 0, len(keys))
 	for _, next := range added {
-		n, _ := slices.BinarySearchFunc(old, next, compare)
-		order = append(append(order, old[:n]...), next)
+		n, _ := slices.BinarySearchFunc(old, next.index, compare)
+		order = append(append(order, old[:n]...), next.index)
 		old = old[n:]
 	}
 	return append(order, old...)
+}
+
+// A sortEntry is the index of a key, and eight of the key's bytes as a number.
+type sortEntry struct {
+	word  uint64
+	index uint32
+}
+
+// sortByKey sorts entries whose keys agree in their first depth bytes. Comparing two keys would miss the processor's cache
+// twice. So it fetches the next eight bytes of each key once, sorts by those, and goes on within each run of equal ones.
+func sortByKey(entries []sortEntry, keys []series.Key, depth int) {
+	const few, maxDepth = 8, 1024
+	isWhole := len(entries) > few && depth < maxDepth
+	for i := 0; i < len(entries) && isWhole; i++ {
+		key := keys[entries[i].index]
+		if isWhole = len(key) >= depth+8; isWhole {
+			entries[i].word = be.Uint64(key[depth:])
+		}
+	}
+	if !isWhole {
+		slices.SortFunc(entries, func(a, b sortEntry) int { return bytes.Compare(keys[a.index][depth:], keys[b.index][depth:]) })
+		return
+	}
+	slices.SortFunc(entries, func(a, b sortEntry) int { return cmp.Compare(a.word, b.word) })
+	for len(entries) > 0 {
+		run := 1
+		for run < len(entries) && entries[run].word == entries[0].word {
+			run++
+		}
+		if run > 1 {
+			sortByKey(entries[:run], keys, depth+8)
+		}
+		entries = entries[run:]
+	}
 }
 
 type freshCursor struct {

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/budget"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/head"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
@@ -82,7 +83,7 @@ func Open(f Folder, id Identity, opts Options) (*Set, error) {
 		return nil, errors.Join(err, s.dirLock.Close())
 	}
 	s.Life, s.end = context.WithCancelCause(context.Background())
-	v := &View{Checkpoint: c, Active: NewMemtable(c.State, 0), Latest: c.State}
+	v := &View{Checkpoint: c, Active: NewMemtable(c.State, head.New(0)), Latest: c.State}
 	v.gatherTombstones()
 	v.gatherSegments()
 	s.view.Store(v)

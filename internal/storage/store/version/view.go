@@ -59,11 +59,11 @@ type Frozen struct {
 	Dropped   NumberSet
 }
 
-// NewMemtable returns an empty memtable for the commands that follow a state.
-func NewMemtable(s State, expectSeries int) *Memtable {
+// NewMemtable returns a memtable for the commands that follow a state. Its samples must be empty.
+func NewMemtable(s State, samples *head.Head) *Memtable {
 	return &Memtable{
 		Began: s.Index, Edit: s.LastEdit,
-		Series: table.NewFresh(s.NextNumber), Samples: head.New(expectSeries),
+		Series: table.NewFresh(s.NextNumber), Samples: samples,
 	}
 }
 
