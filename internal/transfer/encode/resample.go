@@ -31,7 +31,9 @@ func (e *resamplingEncoder) encode(ctx context.Context, b *batch) (last []byte, 
 		e.resampler = p.Encoding.bounded.Resampling.NewResampler()
 	}
 	for record, err := range stream.All(b.records) {
-		if err == nil {
+		if err == nil && ctx.Err() != nil { // a batch of flat series may have fifty times as many samples as points
+			err = context.Cause(ctx)
+		} else if err == nil {
 			err = e.add(b, record)
 		}
 		if err != nil {
