@@ -21,6 +21,6 @@ The task merges the stored pieces as a raw one does, and hands batches of series
 |---|---|
 | The task, for every plan that keeps its series apart | A year of hourly maxima is small, so it gets few tasks, and they would do the work of 400 leaves. |
 | The task, wherever the leaves share its machines | The same. The plan's step against its look-back says what is wanted: that the result is about as large as the input. |
-| Parquet's encoders, with no chunk in between | It would save about 3 ns by the profile, but cursors and trailers are made from the result's pieces. Not built. |
+| Parquet's encoders, with no chunk in between | It would save about 3 ns by the profile, but cursors and trailers are made from the result's pieces. [Built later](resampling-in-the-encoder.md). |
 
 **A stepped `--if-changed`** still costs 4 to 11% more, in five pairs, against an aim of 5%. Its tally no longer decodes any chunk, and takes 0.3 s here: the two replicas' walk of their pages. But the export has become faster too.
