@@ -210,3 +210,24 @@ func TestEvidenceFromSeveralSegmentsAddsUp(t *testing.T) {
 	l.req.Start, l.req.End = epoch-hour+1, epoch+hour-1
 	l.list()
 }
+
+func TestAListOfValuesPassesOverThoseOfEndedSeries(t *testing.T) {
+	t.Parallel()
+	const ended = 40_000
+	disk, m := &meteredDisk{FS: vfs.NewMem(), suffix: version.TableSuffix}, model{}
+	s := newStore(t, Options{FS: disk})
+	saveMinute(t, s, m, 0, ended, epoch)
+	for i := 0; i < ended; i += ended / 20 {
+		saveMinute(t, s, m, i, i+1, epoch+day)
+	}
+	flush(t, s)
+	pagesFor := func(req stream.Request) int64 {
+		before := disk.pages.Load()
+		check(t, compare(must(drain(s.Scan(stream.Scan{Request: req}, filterFor("*")))), m.records(req, filterFor("*"))))
+		return disk.pages.Load() - before
+	}
+	values := pagesFor(stream.Request{Start: epoch + day, End: epoch + 2*day, Content: stream.LabelValues, Label: "id"})
+	if keys := pagesFor(stream.Request{Start: epoch + day, End: epoch + 2*day, Content: stream.Keys}); values > 3*keys {
+		t.Errorf("the values take %d pages of the table, and their series %d", values, keys)
+	}
+}

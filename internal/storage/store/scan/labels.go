@@ -26,6 +26,7 @@ type labelScan struct {
 	pass   *labelPass
 	unsent []field    // of the pass, once it has ended
 	listed series.Key // a field up to which nothing more will come, if any
+	vain   int64      // counts the fields without samples, since the last pass that went by series
 	record stream.Record
 }
 
@@ -57,6 +58,7 @@ func (l *labelScan) Next() (stream.Record, error) {
 			l.record = stream.AppendName(l.record[:0], l.listed)
 			return l.record, nil
 		}
+		l.vain++
 	}
 	if len(p.result.cutoff) == 0 {
 		return nil, io.EOF

@@ -53,9 +53,26 @@ func (l *labelScan) startPass(from series.Key, limit int) (*labelPass, error) {
 	}
 	p.scan = newScan(l.scanner, stream.Scan{Archive: l.req.Archive, Request: stream.Request{Start: l.req.Start, End: l.req.End, Content: stream.Keys}}, l.filter)
 	p.scan.listing, p.scan.narrow = &p.listing, p.narrow
+	if l.isBySeriesCheaper() {
+		p.scan.listing, p.scan.isSieved, l.vain = nil, true, 0
+	}
 	p.scan.sharePages()
 	p.source = p.scan.source()
 	return p, p.scan.start()
+}
+
+// seriesPerProbe series of the table can be passed over in the time that it takes to find that one field has no sample.
+const seriesPerProbe = 32
+
+// isBySeriesCheaper reports whether the next pass should take its fields from the series that have samples, and not from
+// the postings. Most values of a label may belong to series that have ended. The scan changes over once probing
+// for those has cost as much as a pass over all series would.
+func (l *labelScan) isBySeriesCheaper() bool {
+	var series int64
+	for _, f := range l.scanner.versions.Current().Tables {
+		series += f.Len()
+	}
+	return l.vain > 0 && series > 0 && l.vain*seriesPerProbe > series
 }
 
 // isRemembered is false for a part of a list, since no other scan would have the same borders.
