@@ -227,7 +227,7 @@ func TestAListOfValuesPassesOverThoseOfEndedSeries(t *testing.T) {
 		return disk.pages.Load() - before
 	}
 	values := pagesFor(stream.Request{Start: epoch + day, End: epoch + 2*day, Content: stream.LabelValues, Label: "id"})
-	if keys := pagesFor(stream.Request{Start: epoch + day, End: epoch + 2*day, Content: stream.Keys}); values > 3*keys {
+	if keys := pagesFor(stream.Request{Start: epoch + day, End: epoch + 2*day, Content: stream.Keys}); 2*values > 5*keys {
 		t.Errorf("the values take %d pages of the table, and their series %d", values, keys)
 	}
 }
