@@ -184,7 +184,7 @@ func (a *attempt) close() {
 	seen := inbound.Liveness()
 	heard, ended := seen.Heard, a.drop()
 	if seen.RoundTrip == 0 && seen.EndedAt.IsZero() {
-		time.AfterFunc(cancelWait-seen.Unanswered, func() {
+		afterSilence(health, cancelWait-seen.Unanswered, func() {
 			if inbound.Liveness().RoundTrip == 0 { // it cannot even be dialled
 				health.Silent(time.Now(), node)
 			}
@@ -193,7 +193,7 @@ func (a *attempt) close() {
 	if flow.IsClosed(ended) {
 		return
 	}
-	time.AfterFunc(cancelWait, func() {
+	afterSilence(health, cancelWait, func() {
 		if flow.IsClosed(ended) {
 			return
 		}
@@ -212,4 +212,9 @@ func (a *attempt) close() {
 			health.HeardFrom(node)
 		}
 	})
+}
+
+// afterSilence calls f after a wait, and then the allowance for late answers that the server has learnt by that time.
+func afterSilence(health *hedge.Health, wait time.Duration, f func()) {
+	time.AfterFunc(wait, func() { time.AfterFunc(health.Allowance(time.Now()), f) })
 }

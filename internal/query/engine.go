@@ -99,6 +99,7 @@ func NewEngine(cfg Config) *Engine {
 	e.watch = &watch{health: e.health, network: cfg.Network}
 	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
 	e.turn = slices.IndexFunc(cfg.Topology.Snapshot().Nodes, cfg.Self.Is)
+	cfg.Network.OnAnswer(func(a transport.Answer) { e.health.Answered(time.Now(), a.From, a.Delay, a.IsHandshake) })
 	e.stopWatchingSites = sitewatch.Watcher{Topology: cfg.Topology, Self: cfg.Self, Network: cfg.Network, Health: e.health, Turn: e.turn}.Start()
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)
 	cfg.Network.Handle(reachMethod, e.answerReach)

@@ -32,6 +32,8 @@ type streamRun struct {
 	// attempts holds every open stream from below.
 	attempts map[*attempt]struct{}
 	rollCall rollCall
+	// probedMachines has when the inputs on each machine were last probed together.
+	probedMachines map[string]time.Time
 	// relay, if set, is the root through which shards are read.
 	relay *topology.Node
 	// noDetourUntil has the shards whose detour has failed.

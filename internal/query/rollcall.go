@@ -64,11 +64,34 @@ func (r *streamRun) tickRollCall(now time.Time) {
 	if call.ticks < timeout || 2*len(silent) > len(r.attempts)-call.excused || len(silent) < before-before/8 {
 		return
 	}
-	call.missing = nil
+	allowed := r.health.AllowedTicks(now)
 	for a := range silent {
-		if a.input.hedge.State() == hedge.Flowing {
+		if call.ticks < timeout+allowed && a.stream.Liveness().Unanswered < time.Duration(timeout+allowed)*hedge.Tick {
+			continue
+		}
+		if delete(call.missing, a); a.input.hedge.State() == hedge.Flowing {
 			r.health.Silent(now, a.node)
 			a.input.move(now)
+		}
+	}
+	if len(call.missing) == 0 {
+		call.missing = nil
+	}
+}
+
+// probeMachine probes the inputs on one machine, since one of them is late. If the machine proves lost, the roll call
+// need not wait out the allowance a second time. A whole roll call for each late answer would add much to the load.
+func (r *streamRun) probeMachine(now time.Time, host string) {
+	if now.Sub(r.probedMachines[host]) < rollCallGap {
+		return
+	}
+	if r.probedMachines == nil {
+		r.probedMachines = make(map[string]time.Time)
+	}
+	r.probedMachines[host] = now
+	for a := range r.attempts {
+		if a.node.Host() == host {
+			a.stream.Probe()
 		}
 	}
 }

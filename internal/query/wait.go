@@ -264,6 +264,8 @@ func (in *input) tick() error {
 	switch {
 	case action == hedge.ProbeSiblings:
 		r.callRoll(time.Now())
+	case action == hedge.ProbeMachine && m.Primary() != nil:
+		r.probeMachine(time.Now(), m.Primary().Host())
 	case action == hedge.PingSpares && in.pings == nil:
 		in.pings = make(map[string]func() bool)
 		for _, node := range m.Route.Nodes {

@@ -12,7 +12,7 @@ import (
 const watchPeriod = time.Second
 
 // A watch keeps silent nodes suspect until they answer, so that no later query has to find them again.
-// An answer does not end that at once: a node behind a slow link answers as soon as nobody reads from it.
+// hedge.Health.Answered says when an answer ends that.
 type watch struct {
 	health  *hedge.Health
 	network *transport.Network

@@ -134,6 +134,7 @@ func (in *Inbound) Close() <-chan struct{} {
 		in.end(context.Canceled)
 	}
 	if in.outcome == nil {
+		in.link.expectAnswer()
 		in.link.send(kindCancel, in.id, 0, 0)
 	} else {
 		in.link.remove(in.id)

@@ -58,6 +58,7 @@ func (n *Network) Reaches(ctx context.Context, node *topology.Node) bool {
 
 func (l *link) ping() (answered func() bool) {
 	heard := l.heard.Load()
+	l.expectAnswer()
 	l.send(kindPing, 0, 0, 0)
 	return func() bool { return l.heard.Load() != heard }
 }

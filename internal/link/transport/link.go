@@ -54,6 +54,7 @@ type link struct {
 	rented  bool   // by the listening side
 
 	heard     atomic.Uint64 // signs of life: whole messages, and good parts of long ones
+	askedAt   atomic.Int64  // the time since began from which an Answer is due, or 0
 	received  atomic.Uint64 // bytes received
 	roundTrip atomic.Int64  // the shortest seen
 	near      atomic.Bool   // its path is short
@@ -93,6 +94,7 @@ func (l *link) connect() {
 		return
 	}
 	l.setConnected()
+	l.report(Answer{From: l.peer, Delay: time.Since(l.began), IsHandshake: true})
 	if l.ctx.Err() != nil { // its calls may have been told that they were never sent
 		_ = conn.Close()
 		return
@@ -142,7 +144,7 @@ func (l *link) serve(plain net.Conn, first bool) {
 			return
 		}
 		if h.kind != kindReceipt {
-			l.heard.Add(1)
+			l.hear()
 		}
 		if !first {
 			slice.Check()
@@ -166,7 +168,7 @@ func (c *countingReader) Read(b []byte) (int, error) {
 	c.bytes += n
 	if c.bytes >= smallPayload {
 		c.bytes = 0
-		c.link.heard.Add(1)
+		c.link.hear()
 		c.sendReceipt()
 	}
 	return n, err

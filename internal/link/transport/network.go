@@ -16,6 +16,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -46,6 +47,7 @@ type Network struct {
 	cfg        Config
 	limiter    *inflight.Limiter
 	foreground priority.Foreground
+	onAnswer   atomic.Pointer[func(Answer)]
 
 	mu       sync.Mutex
 	closed   bool

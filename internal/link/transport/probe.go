@@ -26,6 +26,7 @@ func (in *Inbound) probe() bool {
 		return false
 	}
 	in.probedAt, in.heardThen = time.Now(), heard
+	in.link.expectAnswer()
 	in.link.send(k, in.id, 0, 0)
 	return true
 }

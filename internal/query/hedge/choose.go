@@ -31,6 +31,7 @@ type candidate struct {
 	ticks, idle, quiet int
 	silences           int // as observe last returned
 	handshake          int // the further ticks that it takes to reach a node in another site
+	allowance          int // the further ticks that any node may take at present
 }
 
 // observe counts a tick. It returns how long the node has been quiet, in multiples of the time that means silence.
@@ -46,7 +47,7 @@ func (c *candidate) observe(s Signs) (silences int) {
 	} else if c.ticks == 1 {
 		c.quiet += int(s.Unanswered / Tick)
 	}
-	c.silences = c.quiet / (SilentTicks(s.RoundTrip) + c.handshake)
+	c.silences = c.quiet / (SilentTicks(s.RoundTrip) + c.handshake + c.allowance)
 	return c.silences
 }
 

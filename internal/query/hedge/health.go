@@ -75,13 +75,16 @@ type Health struct {
 	mu       sync.Mutex
 	suspects map[string]Suspect
 	sites    map[string]Site // the other ones
+	// siteHeard is when a storage node of each has last answered, and cleared when an answer has last cleared each suspect.
+	siteHeard, cleared map[string]time.Time
+	lateness           lateness
 }
 
 // NewHealth returns a Health that calls announce with each new suspect.
 func NewHealth(announce func(Suspect)) *Health {
 	return &Health{
 		silenceBudget: rate.NewLimiter(4, 16), trialBudget: rate.NewLimiter(0.5, 8), returnBudget: rate.NewLimiter(4, 16),
-		announce: announce, suspects: make(map[string]Suspect),
+		announce: announce, suspects: make(map[string]Suspect), siteHeard: make(map[string]time.Time), cleared: make(map[string]time.Time),
 	}
 }
 

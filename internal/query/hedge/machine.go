@@ -84,6 +84,8 @@ const (
 	PingSpares Action = "ping spares"
 	// ProbeSiblings starts the clock on the merge's other inputs, so that their silences overlap.
 	ProbeSiblings Action = "probe siblings"
+	// ProbeMachine does so only for those on the primary's machine, while the primary still has its Allowance.
+	ProbeMachine Action = "probe machine"
 )
 
 // A Machine chooses the nodes of one input. One goroutine uses it at a time.
@@ -257,16 +259,19 @@ func (m *Machine) Tick(now time.Time, primary, spare Signs) (Action, error) {
 	}
 	m.reviewWait(mark{now, primary.LinkBytes})
 
-	if m.state != Waiting && m.observe(&m.spare, spare) > 0 && m.hasNext(now) {
+	if m.state != Waiting && m.observe(now, &m.spare, spare) > 0 && m.hasNext(now) {
 		m.dismissSpare()
 	}
 	if m.state == Trying && m.spare.ticks >= m.headStart() {
 		m.state = Racing
 	}
 	var action Action
-	silences := m.observe(&m.primary, primary)
+	silences := m.observe(now, &m.primary, primary)
 	if m.primary.quiet > 1 && m.Route.Tier > 0 {
 		action = PingSpares
+	}
+	if m.primary.allowance > 0 && m.primary.quiet > SilentTicks(primary.RoundTrip) && m.Route.Tier == 0 {
+		action = ProbeMachine
 	}
 	switch {
 	case m.state != Waiting:

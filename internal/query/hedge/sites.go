@@ -39,6 +39,13 @@ func (h *Health) SetSites(sites map[string]Site) {
 	h.sites = sites
 }
 
+// HasHeard reports whether a storage node of another site has answered since some time.
+func (h *Health) HasHeard(site string, since time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.siteHeard[site].After(since)
+}
+
 // Site returns the named site, if that is another than this server's. Without sites, none is.
 func (h *Health) Site(name string) (_ Site, isFar bool) {
 	h.mu.Lock()
@@ -77,8 +84,9 @@ func (p *pace) deservesFarTrial() bool {
 	return lasts(low, slowPeriods*period) && low.rate() < p.fall.peak/4 || lasts(p.lag.plus(p.overdue), farPeriods*period)
 }
 
-// observe is candidate.observe, with an allowance for the handshake with a far node that lasts until the node is heard.
-func (m *Machine) observe(c *candidate, s Signs) (silences int) {
+// observe is candidate.observe, with the server's Allowance, and one for the handshake with a far node.
+func (m *Machine) observe(now time.Time, c *candidate, s Signs) (silences int) {
+	c.allowance = m.Health.AllowedTicks(now)
 	switch {
 	case s.Heard:
 		c.handshake = 0

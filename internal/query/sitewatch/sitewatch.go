@@ -1,8 +1,8 @@
 // Package sitewatch measures, for one query server, how far each other site is and whether it answers.
 //
 // Twice a second, a server calls three storage nodes of each other site, on different machines. The shortest of the
-// recent round trips is the site's distance. If none of the three answers, the site is silent. The server then asks the
-// third site whether that still hears it, which tells a cut link from a lost site:
+// recent round trips is the site's distance. If none of the three answers, and no other replica there has been heard, the
+// site is silent. The server then asks the third site whether that still hears it, which tells a cut link from a lost site:
 //
 //	north: "I hear west, 30 ms away. South is silent, but west reaches it."
 //
@@ -18,13 +18,14 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
 const (
-	// Period is the time between two measurements, and the longest that a site may take to answer.
+	// Period is the time between two measurements, and on an idle cluster the longest that a site may take to answer.
 	Period = 500 * time.Millisecond
 	// targets is how many nodes of a site are called at once.
 	targets = 3
@@ -108,9 +109,10 @@ func (w Watcher) pick(nodes []*topology.Node) []*topology.Node {
 	return slices.Clone(nodes[:min(len(nodes), targets)])
 }
 
-// measure takes one Period.
+// measure takes one Period, or longer for a site that does not answer while answers come late.
 func (w Watcher) measure(ctx context.Context, meters map[string]*meter) {
-	ctx, cancel := context.WithTimeout(ctx, Period)
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, Period+w.Health.Allowance(began))
 	defer cancel()
 	var calls sync.WaitGroup
 	for name, m := range meters {
@@ -118,7 +120,7 @@ func (w Watcher) measure(ctx context.Context, meters map[string]*meter) {
 			// The third site is asked halfway through, so that its answer is there by the time this one counts as silent.
 			via := make(chan string, 1)
 			timer := time.AfterFunc(Period/2, func() { via <- w.findVia(ctx, name, meters) })
-			if w.ping(ctx, m); timer.Stop() {
+			if w.ping(ctx, name, m); timer.Stop() {
 				return
 			}
 			if answer := <-via; m.IsSilent {
@@ -128,12 +130,13 @@ func (w Watcher) measure(ctx context.Context, meters map[string]*meter) {
 	}
 	calls.Wait()
 	w.report(meters)
-	<-ctx.Done()
+	timing.Sleep(ctx, Period-time.Since(began))
 }
 
-func (w Watcher) ping(ctx context.Context, m *meter) {
+func (w Watcher) ping(ctx context.Context, name string, m *meter) {
+	began := time.Now()
 	roundTrip, answered := firstAnswer(ctx, m.replicas, w.Network.RoundTrip)
-	if m.IsSilent, m.Via = !answered, ""; answered {
+	if m.IsSilent, m.Via = !answered && !w.Health.HasHeard(name, began), ""; answered {
 		m.samples = append(m.samples[max(0, len(m.samples)+1-samples):], roundTrip)
 		m.RoundTrip = slices.Min(m.samples)
 	}
