@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -22,6 +23,8 @@ const (
 	method = "status"
 	// answerLimit is how long a node may take to report on itself.
 	answerLimit = 1500 * time.Millisecond
+	// heartbeat is how often a server is asked about itself while it gathers its descendants' reports.
+	heartbeat = 400 * time.Millisecond
 	// A report lists a server's oldest queries, and the start of each one's text.
 	maxQueries   = 1000
 	maxTextRunes = 300
@@ -174,14 +177,28 @@ func (s *Service) gather(ctx context.Context, t *topology.Topology, nodes []*top
 	return askEach(nodes, func(n *topology.Node) []Report {
 		own, answered := s.askAboutItself(ctx, n, q)
 		if answered && n.Role != topology.Storage {
-			down := q
-			down.Below = true
-			if below, err := s.ask(ctx, n, down, time.Duration(n.Tier+1)*answerLimit); err == nil {
+			if below, err := s.askBelow(ctx, n, q); err == nil {
 				return append(own, s.recheck(ctx, t, n, below, q)...)
 			}
 		}
 		return append(own, s.gather(ctx, t, children(t, n), q)...)
 	})
+}
+
+// askBelow returns a server's reports of its descendants. Those may take long, since the server waits for the silent
+// ones. So it is asked about itself meanwhile, and is given up as soon as it no longer answers that.
+func (s *Service) askBelow(ctx context.Context, server *topology.Node, q question) ([]Report, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for answers := true; answers && timing.Sleep(ctx, heartbeat); {
+			_, answers = s.askAboutItself(ctx, server, question{Limit: max(q.limit(), heartbeat)})
+		}
+	}()
+	down := q
+	down.Below = true
+	return s.ask(ctx, server, down, time.Duration(server.Tier+1)*answerLimit)
 }
 
 // recheck returns what a server has reported of its descendants. One that misses all of its children, or enough to cost a

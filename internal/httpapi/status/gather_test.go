@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -224,4 +225,18 @@ func TestADeadMachineTakesOneRow(t *testing.T) {
 	if !strings.Contains(text, "db9 - 19 0 unreachable") || !strings.Contains(text, "and 19 more slow") || strings.Contains(text, "storage-30-c") {
 		t.Error(&out)
 	}
+}
+
+// Every export to a file asks for the lineage, so this is a pause of the night.
+func TestAServerThatIsLostWhileItGathersIsNotWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, calls := newFakeCluster(4, 2, 2, 1), atomic.Int64{}
+		c.isCut = func(_, to *topology.Node) bool { return to.Name == "mid-1" && calls.Add(1) > 1 } // after its own report
+		began, s := time.Now(), c.services["root-0"]
+		cluster := s.cfg.Topology.Snapshot()
+		reports := s.gather(t.Context(), cluster, cluster.Tier(cluster.Height()), question{Limit: lineageLimit})
+		if took := time.Since(began); took > time.Second || len(reports) != len(cluster.Nodes) {
+			t.Errorf("%d reports of %d nodes took %v", len(reports), len(cluster.Nodes), took)
+		}
+	})
 }
