@@ -222,6 +222,33 @@ var mutations = map[string]mutation{
 	"a long query counts as new": {"query/wait.go", " || in.late", "",
 		here, "TestARefusalDoesNotUndoALongQuerysWork", "bytes of memory"},
 
+	// These send a result between sites, or wait for a site that is lost.
+	"replicas are read in any order": {"query/replicas.go", `if t.SiteOf(r.cfg.Self) != "" {`, "if false {",
+		here, "TestAnExportStaysInItsSite/roots_alone", "has left its site"},
+	"the witness is in any site": {"query/sites.go", "cmp.Or(site.RoundTrip, sitewatch.Period)", "cmp.Or(sitewatch.Period, site.RoundTrip) - site.RoundTrip",
+		here, "TestASmallQueryTakesOneTripToTheNearestSite", "the query took"},
+	"a silent site is asked first": {"query/hedge/health.go", "if h.sites[node.Rack].IsSilent {", "if false {",
+		here, "TestTheFirstQueryAfterTheLossOfASiteDoesNotWaitForIt", "has waited"},
+	"the data stays away": {"query/input.go", "StaysNear: spec.Role == quorum.Data", "StaysNear: false",
+		here, "TestTheDataReturnsToItsSite", "stayed away"},
+	"any gain is worth leaving the site": script("query/hedge/sites.go", "farGain = 2", "farGain = 1", "sites"),
+	"a shard takes no detour": {"query/sites.go", "via = site.Via", `via = ""`,
+		here, "TestAShardIsReadThroughTheSiteThatReachesTwoOfItsReplicas/a_whole_tree", "the first query took"},
+	"silence does not follow the load": {"query/hedge/lateness.go", "latenessFactor = 2", "latenessFactor = 0",
+		here, "TestNodesThatAreOftenLateAreNotTakenForLost", "inputs have moved"},
+	"an answer always clears a suspect": {"query/hedge/lateness.go", " && now.Sub(h.cleared[node.Name]) >= suspectFor", "",
+		here, "TestANodeThatAnswersIsNoLongerAvoidedUnlessItKeepsFallingSilent", "should any stay"},
+
+	// These pass one replica's word off as more than it is.
+	"an unconfirmed shard is not named above its leaf": {"query/wait.go", "in.run.out.Unconfirmed(notes.Unconfirmed)", "",
+		here, "TestAShardThatLosesItsQuorumMidwayGoesOnUnconfirmed", "want only"},
+	"any survivor is read": {"query/quorum/survivor.go", "in.Standing().Applied > s.chosen.Standing().Applied", "false",
+		here, "TestTheSurvivorThatHasAppliedTheMostIsRead", "it has read"},
+	"a survivor is read without consent": {"query/split.go", "req.AllowUnconfirmed && req.Tally == nil", "req.Tally == nil",
+		here, "TestOnlyTheFirstUnconfirmedQueryWaitsForTheQuorum", "without consent"},
+	"a quorum that is back goes unnoticed": {"query/quorum/survivor.go", "s.mayYield && ready >= Size", "s.mayYield && ready > 3",
+		here, "TestOnlyTheFirstUnconfirmedQueryWaitsForTheQuorum", "want only"},
+
 	// These hold memory that is not reserved.
 	"a closed stream's request stays queued": {"link/transport/inbound.go", " || in.link.withdraw(in.id)", "",
 		"link/transport", "TestTheRequestsOfClosedStreamsDoNotPileUpForAFrozenNode", "without a reservation"},
