@@ -80,7 +80,7 @@ func newQueryServer(n *node) (*queryServer, error) {
 	n.handler = withdraw.NameAttempts(n.mux, q.writer)
 	service := status.New(status.Config{
 		Topology: n.topology, Self: n.Self, Network: n.network, Cancel: q.engine.Cancel, Cancelled: cancelled,
-		ProbeWrites: q.writer.Probe, LookAtMap: p.Look,
+		ProbeWrites: q.writer.Probe, LookAtMap: p.Look, IsInSilentSite: q.engine.IsInSilentSite,
 		Report: func() status.Report { return q.report(n.state()) },
 	})
 	admin.Register(n.mux, admin.Config{

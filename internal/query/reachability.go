@@ -95,7 +95,7 @@ func (r *streamRun) askAll(ctx context.Context, servers []*topology.Node, method
 
 // ask takes a refusal for an answer, with no replicas: the server may be busy.
 func (r *streamRun) ask(ctx context.Context, server *topology.Node, method string, shard int) reachReport {
-	if r.isInSilentSite(server) {
+	if r.IsInSilentSite(server) {
 		return reachReport{server: server}
 	}
 	request := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(shard)), r.req.Ancestors[0])
@@ -132,7 +132,7 @@ func (e *Engine) countReplicas(ctx context.Context, t *topology.Topology, shard 
 		reached atomic.Int64
 	)
 	for _, node := range t.Replicas(shard) {
-		if e.isInSilentSite(node) { // each of hundreds of shards would wait for it
+		if e.IsInSilentSite(node) { // each of hundreds of shards would wait for it
 			continue
 		}
 		pings.Go(func() {

@@ -26,7 +26,8 @@ func (e *Engine) sortByDistance(own string, nodes []*topology.Node) {
 	slices.SortStableFunc(nodes, func(a, b *topology.Node) int { return cmp.Compare(distance(a), distance(b)) })
 }
 
-func (e *Engine) isInSilentSite(node *topology.Node) bool {
+// IsInSilentSite reports whether a node is in another site, which this server has not heard from in the last second or so.
+func (e *Engine) IsInSilentSite(node *topology.Node) bool {
 	site, _ := e.health.Site(node.Rack)
 	return site.IsSilent
 }

@@ -20,4 +20,6 @@ Over 1,118 simulated exports, the longest queue of one then averaged 94 ms, the 
 But ten sound nodes were still blamed as slow, and `TestAnExportHasNoPauseUntilWritesAreLate` failed in one run of 24, with a pause of 141 ms. So we left the change out.
 A smaller first bound, and counting small frames several times, left queues of over 0.2 s. Longer leases for all frames, and trimming a bound that is in use, left links idle behind cold disks.
 
+Since servers [learn how late answers come](../learning-how-late-answers-come.md), about five simulated clusters in six get through, where one in twelve did. The others still blame one or two sound nodes, or pause for 0.28 s.
+
 **Test.** The expected failure `TestSmallFramesDoNotOverfillASlowLink`. The limit on the pause has moved there from `TestAnExportHasNoPauseUntilWritesAreLate`, so nothing enforces it until this is fixed.

@@ -84,20 +84,26 @@ func TestSmallFramesDoNotOverfillASlowLink(t *testing.T) {
 	knownbug.Expect(t, "sound nodes are blamed", func(t *testing.T) {
 		s := fleet(8, 1)
 		s.link = smallFramesLink
-		// About one cluster in twelve gets through by chance, so a fix must hold on ten.
-		for range 10 {
-			scenario(t, "three exports", s, func(t *testing.T, c *cluster) {
-				for range 3 {
-					if got := c.mustRead(everything(), nil); got.longestPause > 250*time.Millisecond {
-						t.Errorf("the client saw a pause of %v", got.longestPause)
-					}
-					if len(c.suspects()) > 0 {
-						t.Errorf("sound nodes are blamed: %v", c.suspects())
-					}
+		// Five clusters in six get through, so a fix must hold on sixty. It ends with the first ten that have a failure.
+		for i := 0; i < 6 && !t.Failed(); i++ {
+			t.Run("ten clusters", func(t *testing.T) {
+				for range 10 {
+					scenario(t, "three exports", s, requireNoPauseOrBlame)
 				}
 			})
 		}
 	})
+}
+
+func requireNoPauseOrBlame(t *testing.T, c *cluster) {
+	for range 3 {
+		if got := c.mustRead(everything(), nil); got.longestPause > 250*time.Millisecond {
+			t.Errorf("the client saw a pause of %v", got.longestPause)
+		}
+		if len(c.suspects()) > 0 {
+			t.Errorf("sound nodes are blamed: %v", c.suspects())
+		}
+	}
 }
 
 func TestAnExportHasNoPauseAndHearsOfWrites(t *testing.T) {

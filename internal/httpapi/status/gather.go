@@ -50,6 +50,8 @@ type Config struct {
 	Cancelled *export.Cancellations
 	// ProbeWrites takes an empty write through every shard. It is nil on storage nodes.
 	ProbeWrites func(context.Context) error
+	// IsInSilentSite, if set, reports whether a node's whole site has stopped answering this server.
+	IsInSilentSite func(*topology.Node) bool
 	// LookAtMap is nil on storage nodes.
 	LookAtMap func(context.Context) (placer.View, error)
 }
@@ -240,6 +242,9 @@ func (s *Service) askAboutItself(ctx context.Context, n *topology.Node, q questi
 func (s *Service) ask(ctx context.Context, n *topology.Node, q question, limit time.Duration) ([]Report, error) {
 	if n.Is(s.cfg.Self) {
 		return s.answer(ctx, q), nil
+	}
+	if q.Limit == lineageLimit && s.cfg.IsInSilentSite != nil && s.cfg.IsInSilentSite(n) { // or every export would wait on each tier
+		return nil, fault.New(fault.Unavailable, "its site is silent")
 	}
 	request, err := json.Marshal(q)
 	if err != nil {

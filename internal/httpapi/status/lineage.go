@@ -7,10 +7,14 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // lineageLimit is how long a node is waited for at first. An export waits for the answer before it is published.
 const lineageLimit = 100 * time.Millisecond
+
+// directLimit is how long it is waited for the second time, if its shard needs it. That covers a handshake with another site.
+const directLimit = 700 * time.Millisecond
 
 // Lineage returns the latest lineage that a storage node reports. Two replicas speak for their shard, since an init
 // reaches all three and an override at least two. So it waits long only if some shard has fewer that are quick.
@@ -18,6 +22,11 @@ func (s *Service) Lineage(ctx context.Context) result.Lineage {
 	t, now := s.cfg.Topology.Snapshot(), time.Now().UnixMilli()
 	reports := s.gather(ctx, t, t.Tier(t.Height()), question{Limit: lineageLimit})
 	lineage := lineageOf(summarise(t, nil, s.cfg.Self, reports))
+	if lineage.Partial { // the tree would wait for a lost site once on each tier
+		answered := s.askDirectly(ctx, unheardReplicas(t, reports), question{Limit: directLimit})
+		answered = slices.DeleteFunc(answered, func(r Report) bool { return r.Node.State == Unreachable })
+		lineage = lineageOf(summarise(t, nil, s.cfg.Self, append(reports, answered...)))
+	}
 	if lineage.Partial {
 		again := lineageOf(s.gatherNodes(ctx, t))
 		lineage.Began, lineage.Partial, lineage.Logs = max(lineage.Began, again.Began), again.Partial, again.Logs
@@ -27,6 +36,21 @@ func (s *Service) Lineage(ctx context.Context) result.Lineage {
 		lineage.FirstShards = t.FirstShards()
 	}
 	return lineage
+}
+
+// unheardReplicas returns those that have not answered, of the shards that have fewer than two answers.
+func unheardReplicas(t *topology.Topology, reports []Report) (unheard []*topology.Node) {
+	hasAnswered := make(map[string]bool, len(reports))
+	for _, r := range reports {
+		hasAnswered[r.Node.Name] = r.Node.State != Unreachable
+	}
+	for shard := range t.Shards {
+		replicas := t.Replicas(shard)
+		if missed := slices.DeleteFunc(replicas[:], func(n *topology.Node) bool { return hasAnswered[n.Name] }); len(missed) > 1 {
+			unheard = append(unheard, missed...)
+		}
+	}
+	return unheard
 }
 
 // tellsMore reports whether one replica's log is further than another's, or as far and has more of its leaps.

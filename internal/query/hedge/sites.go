@@ -86,7 +86,9 @@ func (p *pace) deservesFarTrial() bool {
 
 // observe is candidate.observe, with the server's Allowance, and one for the handshake with a far node.
 func (m *Machine) observe(now time.Time, c *candidate, s Signs) (silences int) {
-	c.allowance = m.Health.AllowedTicks(now)
+	if c.allowance = m.Health.AllowedTicks(now); c.allowance > 0 && c.node != nil && m.Health.IsSilent(now, c.node) {
+		c.allowance = 0 // it has had that already
+	}
 	switch {
 	case s.Heard:
 		c.handshake = 0

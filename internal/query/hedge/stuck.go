@@ -20,7 +20,10 @@ var errNoAnswer = fault.New(fault.Unavailable, "no answer")
 func (m *Machine) stuckAfter() int { return stuckTicks * (m.Route.Tier + 1) }
 
 // isStuck reports whether c's turn is over. Turns double with each round, since all nodes may be waiting for the same thing.
-func (m *Machine) isStuck(c candidate) bool { return c.idle >= m.stuckAfter()<<m.wait.stuckRounds }
+// The allowance keeps a silent node from passing for stuck, which would call no roll.
+func (m *Machine) isStuck(c candidate) bool {
+	return c.idle >= m.stuckAfter()<<m.wait.stuckRounds+c.allowance
+}
 
 // raceStuck gives each of the other nodes a turn beside a primary that is stuck.
 func (m *Machine) raceStuck(now time.Time) {
