@@ -41,26 +41,34 @@ var errCutLink = errors.New("only another site reaches two replicas")
 
 // detourFor returns the site through which to read one of the query's shards, or "" if there is no need or no way.
 func (r *streamRun) detourFor(shard int) (via string) {
-	t, now := r.req.topology, time.Now()
-	if len(t.Sites) == 0 || shard >= t.Shards || now.Before(r.noDetourUntil[shard]) {
+	t := r.req.topology
+	if len(t.Sites) == 0 || shard >= t.Shards || time.Now().Before(r.noDetourUntil[shard]) {
 		return ""
 	}
 	current, isFromAfar := r.cfg.Topology.Snapshot(), r.req.Parent != nil && t.SiteOf(r.req.Parent) != t.SiteOf(r.cfg.Self)
 	if isFromAfar || quorum.IsSplit(current, t.Placement().Residue(shard)) { // the first keeps detours from going round
 		return ""
 	}
-	usable := 0
+	if r.usableReplicas(current, shard) >= quorum.Size {
+		return ""
+	}
 	for _, node := range current.Replicas(shard) {
 		if site, _ := r.health.Site(node.Rack); site.IsSilent {
 			via = site.Via
-		} else if !r.health.IsDown(now, node) && !r.quorums.Excludes(node) {
+		}
+	}
+	return via
+}
+
+// usableReplicas counts those of a shard that are not known to be silent, failing or stale.
+func (r *streamRun) usableReplicas(t *topology.Topology, shard int) (usable int) {
+	now := time.Now()
+	for _, node := range t.Replicas(shard) {
+		if !r.health.IsDown(now, node) && !r.quorums.Excludes(node) {
 			usable++
 		}
 	}
-	if usable >= quorum.Size {
-		return ""
-	}
-	return via
+	return usable
 }
 
 // openDetour reads the shard through the leaves of another site, for as long as the link is cut.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/query/quorum"
@@ -9,6 +10,17 @@ import (
 // A shard without a quorum is read from one replica, if the query has AllowUnconfirmed. The server that does so names
 // the shard in its stream's notes, which pass every tier and every PromQL operator ahead of the records that they concern.
 // The root turns the notes into Unconfirmed records, so that a client which resumes a result keeps them with its state.
+
+// errNoQuorumInSight ends the wait for a shard that has shared the fate of another.
+var errNoQuorumInSight = fault.New(fault.ShardUnavailable, "two replicas are down, and the query has waited for another shard's already")
+
+// isHopeless reports whether a shard may be read unconfirmed without a wait of its own. After a blackout every shard
+// lacks a quorum, and giving each of its silent replicas a turn would take half a second for each.
+func (in *input) isHopeless() bool {
+	r, route := in.run, in.hedge.Route
+	return r.missedShard && r.req.AllowUnconfirmed && route.Tier == 0 && in.role != quorum.Lookup &&
+		r.usableReplicas(r.cfg.Topology.Snapshot(), route.Shard) < quorum.Size
+}
 
 // readSurvivor makes survivor the source.
 func (s *residueSource) readSurvivor(survivor *quorum.Survivor) {

@@ -40,7 +40,7 @@ func (in *input) awaitFrame() error {
 	if err == nil {
 		return nil
 	}
-	if in.hangUp(); in.role == quorum.Lookup || errors.Is(err, quorum.ErrObsolete) || errors.Is(err, errCutLink) {
+	if in.hangUp(); in.role == quorum.Lookup || errors.Is(err, quorum.ErrObsolete) || errors.Is(err, errCutLink) || errors.Is(err, errNoQuorumInSight) {
 		return err
 	}
 	r.missedShard = true
@@ -241,6 +241,9 @@ func (in *input) tick() error {
 	}
 	if m.Route.Tier == 0 && in.role != quorum.Lookup && r.detourFor(m.Route.Shard) != "" {
 		return errCutLink
+	}
+	if in.isHopeless() {
+		return errNoQuorumInSight
 	}
 	r.pump.Flush()
 	signs := in.primary.probe()

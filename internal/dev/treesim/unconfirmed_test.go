@@ -75,3 +75,15 @@ func TestOnlyTheFirstUnconfirmedQueryWaitsForTheQuorum(t *testing.T) {
 		}
 	})
 }
+
+func TestAfterABlackoutAllShardsShareOneWait(t *testing.T) {
+	scenario(t, "two sites are dead", inSites(0, 3), func(t *testing.T, c *cluster) {
+		c.afflict(cutOff, append(c.namesIn("b"), c.namesIn("c")...))
+		time.Sleep(time.Second)
+		req := unconfirmed()
+		req.Through = keyOf(0, "")
+		if took := c.timeOf(req); took > req.ShardWait+1500*time.Millisecond {
+			t.Errorf("%d shards took %v", siteShards, took)
+		}
+	})
+}

@@ -69,6 +69,9 @@ type Service struct {
 // New returns a Service that answers other nodes from now on.
 func New(cfg Config) *Service {
 	cfg.Cancelled = cmp.Or(cfg.Cancelled, new(export.Cancellations))
+	if cfg.IsInSilentSite == nil {
+		cfg.IsInSilentSite = func(*topology.Node) bool { return false }
+	}
 	s := &Service{cfg: cfg, gathering: make(chan struct{}, 2)}
 	cfg.Network.Handle(method, func(ctx context.Context, _ *topology.Node, request []byte) ([]byte, error) {
 		var q question
@@ -243,7 +246,7 @@ func (s *Service) ask(ctx context.Context, n *topology.Node, q question, limit t
 	if n.Is(s.cfg.Self) {
 		return s.answer(ctx, q), nil
 	}
-	if q.Limit == lineageLimit && s.cfg.IsInSilentSite != nil && s.cfg.IsInSilentSite(n) { // or every export would wait on each tier
+	if q.Limit == lineageLimit && s.cfg.IsInSilentSite(n) { // or every export would wait on each tier
 		return nil, fault.New(fault.Unavailable, "its site is silent")
 	}
 	request, err := json.Marshal(q)

@@ -22,12 +22,13 @@ func (s *Service) Lineage(ctx context.Context) result.Lineage {
 	t, now := s.cfg.Topology.Snapshot(), time.Now().UnixMilli()
 	reports := s.gather(ctx, t, t.Tier(t.Height()), question{Limit: lineageLimit})
 	lineage := lineageOf(summarise(t, nil, s.cfg.Self, reports))
-	if lineage.Partial { // the tree would wait for a lost site once on each tier
-		answered := s.askDirectly(ctx, unheardReplicas(t, reports), question{Limit: directLimit})
+	late := slices.DeleteFunc(unheardReplicas(t, reports), s.cfg.IsInSilentSite)
+	if len(late) > 0 { // the tree would wait for a lost site once on each tier
+		answered := s.askDirectly(ctx, late, question{Limit: directLimit})
 		answered = slices.DeleteFunc(answered, func(r Report) bool { return r.Node.State == Unreachable })
 		lineage = lineageOf(summarise(t, nil, s.cfg.Self, append(reports, answered...)))
 	}
-	if lineage.Partial {
+	if lineage.Partial && (len(late) > 0 || !slices.ContainsFunc(t.Nodes, s.cfg.IsInSilentSite)) {
 		again := lineageOf(s.gatherNodes(ctx, t))
 		lineage.Began, lineage.Partial, lineage.Logs = max(lineage.Began, again.Began), again.Partial, again.Logs
 	}
