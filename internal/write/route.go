@@ -26,6 +26,8 @@ const (
 	relayAfter = 500 * time.Millisecond
 	// retryLeaderEvery is how often the leader is then probed. Writes keep to the follower until a probe is answered.
 	retryLeaderEvery = 10 * time.Second
+	// With sites, the leader must then answer retryProbes in a row, since a link that loses many packets lets some through.
+	retryProbes = 12
 	// electionTime is how long a shard counts as led after a replica has last named a leader. Followers may take
 	// seconds to give up one whose links flap, and the election that follows must not fail the writes that waited.
 	electionTime = time.Second
@@ -181,14 +183,23 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 
 // retryLeader ends a relay if the leader answers this server again. No write waits for it.
 func (c *call) retryLeader(leader int) {
-	ctx, cancel := context.WithTimeout(c.server.ctx, c.server.maxSilence())
-	defer cancel()
-	reply, err := c.locate(ctx, leader)
+	reply, err := c.locateWithin(c.server.maxSilence(), leader)
+	if len(c.server.cfg.Topology.Snapshot().Sites) > 0 {
+		for probes := 1; probes < retryProbes && err == nil; probes++ {
+			reply, err = c.locateWithin(c.server.overdue(), leader)
+		}
+	}
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
 	if known := &c.shard.route; err == nil && reply.Outcome == wire.Leading && known.isRelayed() && reply.Term == known.term {
 		known.replica, known.retryLeaderAt = leader, time.Time{}
 	}
+}
+
+func (c *call) locateWithin(timeout time.Duration, replica int) (wire.WriteReply, error) {
+	ctx, cancel := context.WithTimeout(c.server.ctx, timeout)
+	defer cancel()
+	return c.locate(ctx, replica)
 }
 
 // hasMissedEdit reports whether the shard has had an edit that the attempt in flight does not name.
@@ -267,6 +278,8 @@ func (c *call) adopt(replica int, reply wire.WriteReply, old route) bool {
 	case old.isKnown() && c.isReading(old.replica): // the call makes progress
 		return false
 	case reply.Outcome == wire.Leading && old.isRelayed() && reply.Term == old.term: // the relay may be what has failed
+	case c.hasBetterRelay(replica, reply.Leader):
+		return false
 	case c.isSilent(reply.Leader) && (!old.isKnown() || c.isSilent(old.replica)):
 		found.retryLeaderAt = time.Now().Add(retryLeaderEvery)
 	default:
@@ -274,6 +287,18 @@ func (c *call) adopt(replica int, reply wire.WriteReply, old route) bool {
 	}
 	c.shard.route = found
 	return true
+}
+
+// hasBetterRelay reports whether a follower is in this server's own site, and so behind the same bad link to the leader,
+// while the follower in the third site may do. It needs the shard's lock.
+func (c *call) hasBetterRelay(follower, leader int) bool {
+	t := c.server.cfg.Topology.Snapshot()
+	self := t.Node(c.server.cfg.Name)
+	if len(t.Sites) == 0 || self == nil || leader == wire.NoLeader || leader == follower || c.replicas()[follower].Rack != self.Rack {
+		return false
+	}
+	third := topology.Replicas - follower - leader
+	return !c.answers[third].leaderless && !c.isSilent(third)
 }
 
 // isReading reports whether a replica is taking in this server's calls. A probe waits behind those.

@@ -49,6 +49,7 @@ type Spec struct {
 	Retention             time.Duration
 	ShardBy               string
 	Sites                 topology.Sites
+	Notaries              bool
 	// These may change at any restart. A zero value keeps what the cluster has.
 	Lookback, HealAfter time.Duration
 	Colocate, ExportTo  []string
@@ -78,6 +79,8 @@ func (s *Spec) Flags() *pflag.FlagSet {
 	f.IntVar(&s.Workers, workersFlag, s.Workers, "number of workers on each machine, which do in-cluster exports and backups at low priority")
 	f.StringSliceVar((*[]string)(&s.Sites), "sites", s.Sites,
 		"the `names` of three data centres, in the order in which they should lead; each gets a replica of every shard, and a root")
+	f.BoolVar(&s.Notaries, "notaries", s.Notaries,
+		"with --sites, go on without an operator after a blackout that leaves a site dead; each write takes two more syncs")
 	f.Var((*sizeValue)(&s.Memory), "memory", "each query server's budget and cap, 64MiB or more")
 	f.Var((*sizeValue)(&s.StorageMemory), "storage-memory", "each storage node's budget and cap, 64MiB or more")
 	f.Int64Var(&s.Synthetic.Series, "synthetic-series", s.Synthetic.Series,
@@ -185,7 +188,7 @@ func (s *Spec) firstMistake() error {
 	case s.Synthetic.Series < 0 || s.Synthetic.Series > topology.MaxSyntheticSeries:
 		return fmt.Errorf("--synthetic-series must be from 0 to %d", topology.MaxSyntheticSeries)
 	}
-	settings := &topology.Topology{Synthetic: s.Synthetic, ShardBy: s.ShardBy, Sites: s.Sites}
+	settings := &topology.Topology{Synthetic: s.Synthetic, ShardBy: s.ShardBy, Sites: s.Sites, Notaries: s.Notaries}
 	s.amend(settings)
 	if err := settings.ValidateSettings(); err != nil {
 		return err
@@ -226,6 +229,7 @@ func (s *Spec) newTopology(machines int) *topology.Topology {
 	tiers := slices.DeleteFunc(s.tiers(), func(servers int) bool { return servers == 0 })
 	t := topology.New(topology.Shape{Shards: s.Shards, Spares: s.Spares, Tiers: tiers, Workers: s.Workers * machines})
 	t.Synthetic, t.Retention, t.ShardBy, t.Sites = s.Synthetic, s.Retention, s.ShardBy, s.Sites
+	t.Notaries = s.Notaries
 	s.amend(t)
 	for _, n := range t.Nodes {
 		n.Memory = s.Memory
@@ -241,7 +245,7 @@ func SpecOf(t *topology.Topology) Spec {
 	roots := t.Tier(t.Height())
 	s := Spec{
 		Shards: t.Shards, Spares: len(t.Spares()), Roots: len(roots),
-		Memory: roots[0].Memory, StorageMemory: t.Replicas(0)[0].Memory, Sites: t.Sites,
+		Memory: roots[0].Memory, StorageMemory: t.Replicas(0)[0].Memory, Sites: t.Sites, Notaries: t.Notaries,
 		Synthetic: t.Synthetic, Retention: t.Retention, Lookback: t.Lookback, HealAfter: t.HealAfter,
 		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo, Archive: t.Archive.URL, KeepLocal: t.Archive.KeepLocal,
 	}

@@ -34,6 +34,7 @@ type file struct {
 	Copy       string         `json:"copy,omitempty"`
 	NoRacks    bool           `json:"no_racks,omitempty"`
 	Sites      Sites          `json:"sites,omitempty"`
+	Notaries   bool           `json:"notaries,omitempty"`
 	HoldRepair bool           `json:"hold_repair,omitempty"` // ignored; files of the first release may have it
 	Nodes      []*Node        `json:"nodes,omitempty"`
 }
@@ -72,7 +73,7 @@ func Parse(text []byte) (*Topology, error) {
 		Cluster: f.Cluster, Shards: f.Shards, Synthetic: f.Synthetic,
 		Retention: time.Duration(f.Retention.Keep), Lookback: time.Duration(f.Lookback), HealAfter: time.Duration(f.HealAfter),
 		ShardBy: f.ShardBy, Colocate: f.Colocate, ExportTo: f.ExportTo, Archive: f.Archive, Copy: f.Copy,
-		NoRacks: f.NoRacks, Sites: f.Sites, Nodes: f.Nodes,
+		NoRacks: f.NoRacks, Sites: f.Sites, Notaries: f.Notaries, Nodes: f.Nodes,
 	}
 	if err := t.Validate(); err != nil {
 		return nil, err
@@ -105,7 +106,7 @@ func (t *Topology) Format() ([]byte, error) {
 		Version: FileVersion, Cluster: t.Cluster, Shards: t.Shards, Synthetic: t.Synthetic,
 		Retention: retention{timing.Keep(t.Retention)}, Lookback: model.Duration(t.Lookback), HealAfter: model.Duration(t.HealAfter),
 		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo, Archive: t.Archive, Copy: t.Copy,
-		NoRacks: t.NoRacks, Sites: t.Sites,
+		NoRacks: t.NoRacks, Sites: t.Sites, Notaries: t.Notaries,
 	}, "", "  ")
 	if err != nil {
 		return nil, err

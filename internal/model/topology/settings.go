@@ -39,6 +39,9 @@ func (t *Topology) ValidateSettings() error {
 		return fmt.Errorf(`address number %d of "export_to" must be an http or https URL with no user, query or `+
 			`fragment, such as https://s3.example.net/lake/ for s3://lake`, i+1)
 	}
+	if t.Notaries && len(t.Sites) == 0 {
+		return errors.New(`"notaries" needs "sites"`)
+	}
 	return cmp.Or(t.Sites.Validate(), t.Archive.validate())
 }
 
@@ -61,6 +64,9 @@ func (t *Topology) SharedSettings() map[string]string {
 	settings := map[string]string{
 		"retention": duration(t.Retention), "lookback": duration(t.Lookback), "archive": archive,
 		"export_to": cmp.Or(strings.Join(slices.Sorted(slices.Values(t.ExportTo)), " "), NotSet),
+	}
+	if t.File().Notaries {
+		settings["notaries"] = "true"
 	}
 	if sites := t.File().Sites; len(sites) > 0 {
 		settings["sites"] = strings.Join(sites, ",")

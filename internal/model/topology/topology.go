@@ -100,7 +100,12 @@ type Topology struct {
 	// NoRacks says that the machines fail independently, so that no replica needs a Move.
 	NoRacks bool
 	Sites   Sites
-	Nodes   []*Node
+	// Notaries lets a cluster with sites go on by itself after a blackout that leaves one site dead. Without them, that
+	// takes `sluice override`. They are off by default, since they add two syncs to each write, which made it about a third
+	// slower where the nearest site was 10 ms away. Turn them on if a blackout must need no operator.
+	// journal/notaries.md has the measurements.
+	Notaries bool
+	Nodes    []*Node
 
 	// file is nil, unless a layout has changed it.
 	file   *Topology

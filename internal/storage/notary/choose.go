@@ -13,10 +13,10 @@ const (
 	maxMachines, nodesPerMachine = 6, 2
 )
 
-// IsUsedIn reports whether the replicas of a cluster have notaries. That takes sites with two machines each. With fewer,
-// the map could not outlast the blackout either.
+// IsUsedIn reports whether the replicas of a cluster have notaries. They must be turned on, and each site must have two
+// machines. With fewer, the map could not outlast the blackout either.
 func IsUsedIn(t *topology.Topology) bool {
-	return len(t.Sites) > 0 && !slices.ContainsFunc(t.Sites, func(site string) bool { return len(machinesIn(t, site)) < 2 })
+	return t.Notaries && len(t.Sites) > 0 && !slices.ContainsFunc(t.Sites, func(site string) bool { return len(machinesIn(t, site)) < 2 })
 }
 
 // machinesIn returns the storage nodes of each of a site's machines. In a trial on one host, each process stands for a machine.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,6 +50,8 @@ type Config struct {
 	AskMap  func(context.Context, placer.Request) (placer.Reply, error)
 	Log     *slog.Logger
 	Random  func() uint64
+	// IsSpared reports whether both peers answer, so that the shard can go on without the replica.
+	IsSpared func(context.Context) bool
 	// OnAppointed is called when IsAppointed has become true.
 	OnAppointed func()
 	// OnSuperseded must end the context of any call of Note, and keep the replica from more promises until IsAppointed.
@@ -63,6 +66,8 @@ type Client struct {
 	// troubled wakes Run.
 	troubled chan struct{}
 	workers  sync.WaitGroup
+	// standsAside is set while the replica has no notary, and waits for one because its shard can spare it.
+	standsAside atomic.Bool
 
 	mu sync.Mutex
 	// panel is nil until the map has answered.
@@ -118,6 +123,9 @@ func (c *Client) Names() (names []string) {
 	return names
 }
 
+// StandsAside reports whether Note waits for notaries that are all down, while the shard goes on without the replica.
+func (c *Client) StandsAside() bool { return c.standsAside.Load() }
+
 // Note returns nil once the replica may act on a promise: a notary has synced it, or the replica has no notaries.
 // Only one goroutine may be in it at a time.
 func (c *Client) Note(ctx context.Context, p raft.Promise) error {
@@ -132,7 +140,7 @@ func (c *Client) Note(ctx context.Context, p raft.Promise) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-timeout.C:
-			if isHedged {
+			if isHedged && !c.StandsAside() {
 				return errors.New("neither its notaries nor the map answer")
 			}
 			c.hedge()
@@ -248,6 +256,12 @@ func (c *Client) tend(ctx context.Context) time.Duration {
 	isInDoubt := p != nil && (p.isInDoubt || p.ID == 0)
 	c.mu.Unlock()
 
+	// A machine whose neighbours have all failed is likely to lose its power next. If it went on without notaries,
+	// it could prove nothing afterwards. So it rather lets its peers fence it, unless the shard needs it.
+	isAlone := failing > 0 && failing == len(p.Notaries)
+	isAside := isAlone && len(candidates(t, c.cfg.Self)) >= count && c.cfg.IsSpared(ctx)
+	c.standsAside.Store(isAside)
+
 	var names []string
 	switch {
 	case p == nil && !IsUsedIn(t):
@@ -256,14 +270,23 @@ func (c *Client) tend(ctx context.Context) time.Duration {
 		names = choose(candidates(t, c.cfg.Self), func(*topology.Node) bool { return true })
 	case !hasPromised: // only the present notaries can vouch for the earlier processes
 		return time.Second
-	case failing > 0 && failing == len(p.Notaries): // writes wait, so there is no time to look for others
-	case overdue == 0 && len(p.Notaries) == count && !isInDoubt && len(t.Sites) > 0:
+	case isAside:
+		if names = c.findWilling(ctx, t); len(names) == 0 || slices.Equal(names, p.Notaries) {
+			return time.Second
+		}
+	case isAlone: // writes wait, so there is no time to look for others
+	case overdue == 0 && len(p.Notaries) == count && !isInDoubt:
 		if failing > 0 {
 			return retryEvery
 		}
 		return refreshEvery
 	default:
-		if names = c.findWilling(ctx, t); slices.Equal(names, p.Notaries) && !isInDoubt {
+		names = c.findWilling(ctx, t)
+		if len(names) == 0 && failing > 0 { // the other notary has just failed too, which its sender is about to find
+			c.hedge()
+			return retryEvery
+		}
+		if slices.Equal(names, p.Notaries) && !isInDoubt {
 			return refreshEvery
 		}
 	}

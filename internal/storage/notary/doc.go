@@ -2,7 +2,7 @@
 //
 // A replica cannot tell its own disk from an old copy. It may have saved a write together with one peer alone, so it
 // usually has to hear both peers before it votes again. After a blackout that leaves one site dead, every shard would
-// wait for an operator. In a cluster with sites, each replica therefore has two notaries: storage nodes on other machines
+// wait for an operator. With the topology's Notaries, each replica has two: storage nodes on other machines
 // of its own site, which save its term and the end of its log. Those two numbers are its [raft.Promise].
 //
 // The replica runs a [Client], every storage node runs a [Server], and the cluster's map holds a

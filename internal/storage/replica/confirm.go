@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -54,6 +55,13 @@ func (r *Replica) Confirm(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// hearsBothPeers reports whether both have recovered and answer now. It does not need the loop.
+func (r *Replica) hearsBothPeers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	return len(slices.Collect(r.AskPeers(ctx, fencedCall, nil))) == raft.Size-1
 }
 
 // hasMissedFence reports whether a peer has told of a fence which the log has not reached.

@@ -199,7 +199,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"r.stop()", ""},
 		"a lost seed is awaited": {"TestASeedThatLosesItsLogIsNotWaitedFor", "salvager.go", " && !status.Lost", ""},
 		"a disk of version 4 does not wait for the map": {"TestRetiredFoundersOnDisksFromBeforeVersion5DoNotServe", "last_saved.go",
-			"s.mapSync.AwaitClearance(ctx)", ""},
+			"s.mapSync.AwaitClearance(ctx)", "_ = ctx"},
 		"a disk of version 4 goes on beside a silent map": {"TestRetiredFoundersFromBeforeVersion5WaitForASilentMap", "recovery/map_sync.go",
 			"_, _ = eventloop.Receive(m.Loop.Ctx, m.Loop, m.cleared)", ""},
 		"an old map is ready": {"TestAPlacerLacksTheMapUntilItHasAcceptedOne", "../placer/tend.go", " || !p.tender.lacksQuorum", ""},

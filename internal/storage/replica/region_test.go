@@ -38,10 +38,11 @@ type region struct {
 
 // A siteSender keeps the times of its requests.
 type siteSender struct {
-	// waitingSince is when the request under way was first sent. longest and waits are those of the saved ones.
-	waitingSince time.Time
-	longest      time.Duration
-	waits        []time.Duration
+	// waitingSince is when the request under way was first sent, or zero, and lastSent the same for the last saved one.
+	waitingSince, lastSent time.Time
+	// longest and waits are those of the saved requests.
+	longest time.Duration
+	waits   []time.Duration
 }
 
 // inRegion runs test once the map has its nine placers and site x leads. Every saved write must be there afterwards.
@@ -69,7 +70,7 @@ func (r *region) startSenders() (stop func()) {
 	ctx, cancel := context.WithCancel(r.t.Context())
 	var running sync.WaitGroup
 	for root := range r.senders {
-		r.senders[root] = &siteSender{waitingSince: time.Now()}
+		r.senders[root] = new(siteSender)
 		running.Go(func() {
 			for turn := int64(0); ctx.Err() == nil; turn++ {
 				r.send(ctx, root, turn)
@@ -99,7 +100,7 @@ func (r *region) send(ctx context.Context, root int, turn int64) {
 			defer r.mu.Unlock()
 			maps.Copy(r.saved, points)
 			s.waits = append(s.waits, time.Since(s.waitingSince))
-			s.longest, s.waitingSince = max(s.longest, time.Since(s.waitingSince)), time.Now()
+			s.longest, s.lastSent, s.waitingSince = max(s.longest, time.Since(s.waitingSince)), s.waitingSince, time.Time{}
 			return
 		}
 	}
@@ -110,7 +111,7 @@ func (r *region) pauses() (longest [2]time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, s := range r.senders {
-		longest[i], s.longest, s.waits = max(s.longest, time.Since(s.waitingSince)), 0, nil
+		longest[i], s.longest, s.waits = max(s.longest, time.Since(cmp.Or(s.waitingSince, time.Now()))), 0, nil
 	}
 	return longest
 }
@@ -144,8 +145,7 @@ func (r *region) awaitSaves(root int) time.Duration {
 	return r.awaitEvery(100*time.Millisecond, "saved", func() bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		s := r.senders[root]
-		return len(s.waits) > 0 && s.waitingSince.Add(-s.waits[len(s.waits)-1]).After(began)
+		return r.senders[root].lastSent.After(began)
 	})
 }
 

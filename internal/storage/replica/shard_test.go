@@ -95,6 +95,8 @@ type options struct {
 	growth growth
 	// hasSites puts that cluster's machines into three sites.
 	hasSites bool
+	// lacksNotaries leaves them off there, as they are by default.
+	lacksNotaries bool
 	// tendEvery is that of the placers, whose calls are most of the work of an idle day.
 	tendEvery time.Duration
 	// bucket, if set, is the cluster's archive.
@@ -155,6 +157,7 @@ func newShard(t *testing.T, o options) *shard {
 		}
 		if o.hasSites {
 			dealToSites(s.topology)
+			s.topology.Notaries = !o.lacksNotaries
 		}
 	}
 	s.topology.Cluster, s.topology.HealAfter, s.addresses = "simulated", o.healAfter, s.topology

@@ -66,7 +66,7 @@ func simulateFleet(t *testing.T, random *rand.Rand, o options) (seen map[string]
 	h := &healing{schedule: &schedule{random: random, seen: map[string]int{}, cutoff: series.MinTime}, spoiled: map[int]*badDisk{}}
 	h.ops = map[point][]*op{}
 	o = options{
-		seed: o.seed, verbose: o.verbose, growth: o.growth, hasSites: o.hasSites, writersRecord: true,
+		seed: o.seed, verbose: o.verbose, growth: o.growth, hasSites: o.hasSites, lacksNotaries: o.seed%2 == 1, writersRecord: true,
 		healAfter: pick(random, time.Second, 3*time.Second, 10*time.Second),
 		limits:    pick(random, tinyLimits, tinyLimits, limits{64 << 10, 1000, 1 << 20, 1 << 20, 4 << 10, 1 << 10}),
 		syncTime:  pick(random, time.Millisecond, 20*time.Millisecond, 200*time.Millisecond),

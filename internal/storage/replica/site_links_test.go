@@ -97,7 +97,7 @@ func TestSitesAndLinksFailUnderLoad(t *testing.T) {
 		for seed, p := range []place{"x", "y", "z", "xy", "xz", "yz"} {
 			t.Run(fmt.Sprint(name, ",", p), func(t *testing.T) {
 				t.Parallel()
-				inRegion(t, options{seed: uint64(seed)}, 2, func(r *region) {
+				inRegion(t, options{seed: uint64(seed), lacksNotaries: (seed+len(name))%2 == 0}, 2, func(r *region) {
 					mend := fault(r, p)
 					time.Sleep(45 * time.Second)
 					r.requirePauses("during the fault", maxSitePause, string(p))
@@ -113,5 +113,22 @@ func TestSitesAndLinksFailUnderLoad(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// The sender in y has to find the way through z for every shard, and to keep to it. It pauses when it does,
+// and whenever a lead moves.
+func TestWritesGoAroundALossyLinkToTheLeadSite(t *testing.T) {
+	long.Only(t)
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			inRegion(t, options{seed: seed, lacksNotaries: true}, 8, func(r *region) {
+				mend := r.losePackets("xy", 0.3)
+				time.Sleep(80 * time.Second)
+				r.requirePauses("30% loss", maxSitePause/2)
+				mend()
+			})
+		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/long"
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -17,7 +18,7 @@ const maxSitePause = 3 * time.Second
 
 func TestTheFirstSiteThatIsUpLeads(t *testing.T) {
 	long.Only(t)
-	inRegion(t, options{}, 4, func(r *region) {
+	inRegion(t, options{lacksNotaries: true}, 4, func(r *region) {
 		time.Sleep(5 * time.Second)
 		if wait := r.medianWait(0); wait >= 2*siteTrips["xy"] {
 			r.t.Errorf("a write in the lead site takes %v, which is two round trips", wait)
@@ -45,7 +46,7 @@ func TestASiteThatHasJustReturnedStandsInQuickly(t *testing.T) {
 		t.Run(gap.String(), func(t *testing.T) {
 			t.Parallel()
 			for seed, second := range []string{"y", "z"} {
-				inRegion(t, options{seed: uint64(seed)}, 12, func(r *region) {
+				inRegion(t, options{seed: uint64(seed), lacksNotaries: gap%(100*time.Millisecond) == 0}, 12, func(r *region) {
 					powerOn := r.powerOff("x")
 					r.awaitFences()
 					powerOn()
@@ -207,6 +208,8 @@ func TestWritesGoOnWhileNotariesFail(t *testing.T) {
 		for _, site := range []string{"x", "y"} {
 			replica := r.replicaIn(site)
 			others := slices.DeleteFunc(r.machinesIn(site), func(i int) bool { return i == replica })
+			time.Sleep(time.Second)
+			r.pauses()
 			r.machines[others[0]].faults.hung.begin()
 			time.Sleep(20 * time.Second)
 			r.requirePauses("one notary hangs", 100*time.Millisecond)
@@ -218,6 +221,7 @@ func TestWritesGoOnWhileNotariesFail(t *testing.T) {
 			r.requirePauses("both are cut off", maxSitePause)
 			r.healAll()
 			r.await("given two notaries", func() bool { return len(r.live(replica).notaries.Names()) == 2 })
+			r.awaitLeadIn("x")
 		}
 		r.blackOut("xyz", 0, "z", func() {})
 		r.awaitSaves(0)
@@ -234,11 +238,13 @@ func TestNotariesThatWereDismissedProveNothing(t *testing.T) {
 		mend := r.impose(false, func(r route) bool {
 			return linkOf(r) == "xz" || r.from.Name == name && strings.HasPrefix(r.method, "notary.")
 		})
+		// It dismisses them only if the shard needs it.
+		mendPeers := r.impose(false, func(r route) bool { return r.from.Name == name && r.method == fencedCall })
 		time.Sleep(300 * time.Millisecond)
 		old := r.backup(replica)
 		r.awaitSaves(0)
 		r.awaitSaves(0)
-		revive := r.blackOut("xyz", 0, "x", func() { mend(); r.restore(replica, old) })
+		revive := r.blackOut("xyz", 0, "x", func() { mend(); mendPeers(); r.restore(replica, old) })
 		time.Sleep(time.Minute)
 		r.requireShown()
 		if status := r.status(replica); !status.Blocked || !strings.Contains(status.Waiting, "it had no notaries") {
@@ -263,6 +269,72 @@ func TestAMachineDiesWhileASiteIsDark(t *testing.T) {
 				r.t.Errorf("%s: %v", writesPause, took)
 			}
 			r.requireShown()
+		})
+	}
+}
+
+// The machines of site y have batteries of their own. The last runs on after both of its notaries have gone.
+func TestASiteWhoseMachinesLosePowerInTurnNeedsNoOperator(t *testing.T) {
+	long.Only(t)
+	for seed, gap := range []time.Duration{2500 * time.Millisecond, 30 * time.Second} {
+		inRegion(t, options{seed: uint64(seed)}, 1, func(r *region) {
+			last := r.replicaIn("y")
+			for _, i := range slices.DeleteFunc(r.machinesIn("y"), func(i int) bool { return i == last }) {
+				r.crash(i)
+				time.Sleep(gap)
+			}
+			r.requirePauses("y has one machine", maxSitePause)
+			r.blackOut("xyz", 0, "x", func() {})
+			r.awaitSaves(1)
+		})
+	}
+}
+
+func TestAReplicaWithoutNotariesGoesOnIfItsShardNeedsIt(t *testing.T) {
+	long.Only(t)
+	inRegion(t, options{}, 1, func(r *region) {
+		last := r.replicaIn("y")
+		r.crash(slices.DeleteFunc(r.machinesIn("y"), func(i int) bool { return i == last })...)
+		r.awaitFence(last)
+		if waiting := r.status(last).Waiting; !strings.Contains(waiting, "notary") {
+			r.t.Errorf("it says %q", waiting)
+		}
+		time.Sleep(time.Minute)
+		r.crash(r.replicaIn("z"))
+		r.awaitSaves(0)
+	})
+}
+
+func TestWithoutNotariesOneOverrideEndsABlackoutAndLosesNothing(t *testing.T) {
+	long.Only(t)
+	for seed, dead := range []string{"y", "z"} { // the operator's root is in x
+		inRegion(t, options{seed: uint64(seed), lacksNotaries: true}, 3, func(r *region) {
+			r.awaitRoundUnderWay()
+			revive := r.blackOut("xyz", 0, dead, func() {})
+			r.overrideOnceBlocked(r.replicaIn("x"))
+			r.awaitSaves(0)
+			r.requireShown()
+			revive()
+		})
+	}
+}
+
+// Site x first catches up from the logs. In the second run those are trimmed, so its replicas have to copy whole stores.
+func TestASiteThatReturnsLateCatchesUpAndLeadsAgain(t *testing.T) {
+	long.Only(t)
+	for seed, limits := range []limits{{}, tinyLimits} {
+		inRegion(t, options{seed: uint64(seed), limits: limits}, 2, func(r *region) {
+			powerOn := r.powerOff("x")
+			time.Sleep(2 * time.Minute)
+			r.flush(slices.DeleteFunc(r.seated(), func(i int) bool { return r.live(i) == nil })...)
+			r.pauses()
+			powerOn()
+			r.awaitReady(r.seated()...)
+			r.awaitLeadIn("x")
+			r.requirePauses("x returns", time.Second, "x")
+			if isCopied := r.count(wire.Snapshot) > 0; isCopied != (limits == tinyLimits) {
+				r.t.Errorf("that a store was copied is %v", isCopied)
+			}
 		})
 	}
 }

@@ -102,6 +102,8 @@ func (s *session) waiting() string {
 		return s.Ended().Error()
 	case h != nil:
 		return h.Explain()
+	case s.IsStalled() && s.notaries.StandsAside():
+		return "no other machine of its site answers as its notary, so it leaves the writes to its peers"
 	case s.IsStalled():
 		return "a write to its disk has not finished"
 	case refill != nil && refill.Size == 0:
@@ -286,7 +288,7 @@ func (r *Replica) DiskFailure() error {
 		return *err
 	}
 	s := r.session.Load()
-	if s.IsStalled() || s.stuckReads.Load() > 0 {
+	if s.IsStalled() && !s.notaries.StandsAside() || s.stuckReads.Load() > 0 {
 		return errors.New("a read or a write has not finished")
 	}
 	// The applier also fails for what peers or the archive do, and keeps a refill's failure throughout the next.

@@ -97,3 +97,41 @@ func TestSitesOnOneMachineGrowOnlyWithASpareInEach(t *testing.T) {
 	c.Kill("spare-1")
 	c.RequireHolds(-1<<40, saved)
 }
+
+// All processes are killed under load. The site that led stays dead, and then returns.
+func TestTwoSitesGoOnAfterABlackoutAndTheFirstLeadsAgain(t *testing.T) {
+	f := newFleet(t, e2e.Program(t), 9, "--sites", "a,b,c", "--notaries", "--shards", "3", "--leaves", "0", "--mids", "0", "--spares", "0", "--workers", "0")
+	f.first = f.machines[loopback(1)]
+	f.first.URL = f.first.Node("root-1").URL
+	sender := f.startSender()
+	f.awaitMap("a a a b b b c c c", "a b c")
+	f.awaitLeadIn("a")
+	sender.awaitSaves()
+
+	for _, site := range []string{"a", "b", "c"} { // much sooner than any is fenced
+		f.kill(f.nodesIn(site))
+	}
+	f.start(slices.Concat(f.nodesIn("b"), f.nodesIn("c")))
+	sender.awaitSaves()
+	f.awaitLeadIn("b")
+
+	f.start(f.nodesIn("a"))
+	f.awaitLeadIn("a")
+	f.first.RequireHolds(0, sender.stop())
+}
+
+// awaitLeadIn waits until the storage nodes of a site all lead their shards.
+func (f *fleet) awaitLeadIn(site string) {
+	f.t.Helper()
+	e2e.Eventually(f.t, func() error {
+		for _, n := range f.nodesIn(site) {
+			if n.Role != topology.Storage {
+				continue
+			}
+			if metrics, _ := f.machines[n.Host()].Node(n.Name).Metrics(f.t.Context(), f.first.HTTP); metrics["sluice_replica_leading"] != 1 {
+				return fmt.Errorf("%s does not lead", n.Name)
+			}
+		}
+		return nil
+	})
+}

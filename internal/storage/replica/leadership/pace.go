@@ -141,11 +141,7 @@ func (m *Machine) keepsUp(peer int) bool {
 	if third := raft.Third(m.Self, peer); m.counts(third) {
 		yardstick = max(yardstick, m.cost(third))
 	}
-	allowance := slowFloor / 2
-	if m.hasSites() {
-		allowance += farthestSite
-	}
-	return m.cost(peer) <= 2*yardstick+allowance
+	return m.cost(peer) <= 2*yardstick+slowFloor/2+m.distance()
 }
 
 // compare has a leader hold itself against its best follower.

@@ -12,6 +12,14 @@ import (
 
 func (m *Machine) hasSites() bool { return m.shard.Ranks != [raft.Size]int{} }
 
+// distance returns how much of a round trip to a peer is no sign of trouble.
+func (m *Machine) distance() time.Duration {
+	if m.hasSites() {
+		return farthestSite
+	}
+	return 0
+}
+
 // choosePreferred decides who should lead now. With sites that is the best ranked replica that could.
 func (m *Machine) choosePreferred() {
 	chosen := m.Preferred

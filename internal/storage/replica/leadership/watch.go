@@ -167,8 +167,8 @@ func (m *Machine) judgeLink(now time.Time, leader int, roundTrip time.Duration) 
 	if now.Sub(w.judged) > pingLife {
 		w.slowPings = 0
 	}
-	w.judged, w.wantsPadded = now, roundTrip > padAfter && !m.PadsPing(now)
-	if roundTrip > padAfter {
+	isSluggish := roundTrip > padAfter+m.distance()
+	if w.judged, w.wantsPadded = now, isSluggish && !m.PadsPing(now); isSluggish {
 		w.sluggish = now
 	}
 	switch isSlow := roundTrip > max(slowFloor, m.crowding(now, leader)); {

@@ -102,3 +102,55 @@ func TestAStartNotesTheLeapsThatARosterShowsToBeCommitted(t *testing.T) {
 		t.Errorf("its branch is %v", branch)
 	}
 }
+
+// besideAnAbsentPeer returns replica 0 in term 3 after a start. Replica 1 has answered in the next term, and 2 has not.
+func besideAnAbsentPeer() *Node {
+	n := New(Config{Node: 1, Founders: founders, Incarnation: 1, Knows: NamesNodes, State: State{Term: 3, Vote: None, Version: NamesNodes}})
+	n.HeardFromWriters(Position{})
+	n.Step(Message{Header: Header{Kind: Hello, From: 1, Status: Status{Node: 2, Role: Follower, Term: 4, Vouches: None}}})
+	n.Unreachable(2)
+	return n
+}
+
+// It may have voted for the absent peer in that term.
+func TestAReplicaLeavesTheTermThatItsNotariesRecall(t *testing.T) {
+	const recalled = 1_000_000
+	n := besideAnAbsentPeer()
+	if n.HeardFromNotaries(Promise{Term: recalled}); n.state.Term <= recalled {
+		t.Errorf("it is in term %d", n.state.Term)
+	}
+}
+
+// The absent peer may have begun another history.
+func TestARecoveryByNotariesAsksTheMap(t *testing.T) {
+	n := besideAnAbsentPeer()
+	if n.HeardFromNotaries(Promise{Term: 3}); n.role != Recovering {
+		t.Error("it has recovered without the map")
+	}
+	if n.Placed(Question{Voids: true}, Row{}); n.role != Follower {
+		t.Errorf("it still waits: %v", n.Obstacle())
+	}
+}
+
+func TestTheFirstHalfOfAnUpdateCommitsNothing(t *testing.T) {
+	n, next := follower(), Position{Term: 3, Index: 2}
+	leader := Status{Node: 2, Role: Leader, Term: 3, Last: next, Vouches: None}
+	n.Answer(Message{Header{Kind: Append, From: 1, Status: leader, Prev: n.log.last}, []Entry{{Position: next}}})
+	if entries, rest := n.Update().Split(); len(entries.Entries) != 1 || entries.Commit.Index != 0 || len(rest.Entries) != 0 || rest.Commit != next {
+		t.Errorf("the halves are %+v and %+v", entries, rest)
+	}
+}
+
+// Its former notaries would otherwise vouch for a disk that lacks its new promises.
+func TestAReplicaVotesOnlyOnceItKnowsItsNotaries(t *testing.T) {
+	n := New(Config{Node: 1, Founders: founders, Incarnation: 1, State: State{Vote: None}, AwaitsNotaries: true})
+	for _, peer := range Peers(0) {
+		n.Step(Message{Header: Header{Kind: Hello, From: peer, Status: Status{Node: founders[peer], Role: Follower, Term: 1, Vouches: None}}})
+	}
+	if n.role != Recovering {
+		t.Error("it has recovered")
+	}
+	if n.Appointed(); n.role != Follower {
+		t.Errorf("it still waits: %v", n.Obstacle())
+	}
+}

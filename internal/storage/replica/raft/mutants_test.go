@@ -270,6 +270,14 @@ func TestGuardsCatchMutants(t *testing.T) {
 			"if row.Mark.IsNamed() {", "if false {"},
 		"TestAStartNotesTheLeapsThatARosterShowsToBeCommitted": {"node.go",
 			"n.noteLeaps(known)", ""},
+		"TestAReplicaLeavesTheTermThatItsNotariesRecall": {"notary.go",
+			"max(n.state.Term, recalled.Term)", "n.state.Term"},
+		"TestARecoveryByNotariesAsksTheMap": {"recovery.go",
+			"isCold := isNotarised || ", "isCold := "},
+		"TestTheFirstHalfOfAnUpdateCommitsNothing": {"durable.go",
+			"Commit: u.earlier.Commit,", "Commit: u.Commit,"},
+		"TestAReplicaVotesOnlyOnceItKnowsItsNotaries": {"recovery.go",
+			"len(sources) > 0 && n.notaries.areUnknown", "false"},
 		"TestAStandInBeginsAfterItsLearnersTerm": {"stand_in.go",
 			"r.Roster.Term = max(r.Roster.Term, leap(learner.Term, uint64(r.History.ID)))", ""},
 	} {
@@ -279,29 +287,13 @@ func TestGuardsCatchMutants(t *testing.T) {
 	}
 }
 
-// TestNotaryWalksCatchMutants does the same for the rules of notaries.
+// TestNotaryWalksCatchMutants does the same for the rules of notaries. Those that take many walks have tests of their own.
 func TestNotaryWalksCatchMutants(t *testing.T) {
 	for name, m := range map[string][]string{
 		"a log that ends before its promise will do": {"recovery.go",
 			"case isNotarised && best.Less(n.notaries.recalled.Last):", "case false:"},
-		"the promised term is not left": {"notary.go",
-			"n.enterTerm(leap(max(n.state.Term, recalled.Term), n.incarnation))", "n.enterTerm(n.state.Term + 1)"},
-		"a proof needs no map": {"recovery.go",
-			"isCold := isNotarised || ", "isCold := ", " || committed.Out() != None):", " || committed.Out() != None && !isNotarised):"},
-		"a replica votes before it knows its notaries": {"recovery.go",
-			"len(sources) > 0 && n.notaries.areUnknown", "false"},
-		"a commit is saved before its promise": {"durable.go",
-			"Commit: u.earlier.Commit,", "Commit: u.Commit,"},
-		"a claim changes the notaries": {"../../clustermap/appointment.go",
-			"a.Process, a.Epoch = req.Process, a.Epoch+1", "a.Process, a.Epoch, a.Notaries = req.Process, a.Epoch+1, req.Notaries"},
-		"other notaries keep the id": {"../../clustermap/appointment.go",
-			"a.ID, a.Notaries = req.ID, req.Notaries", "a.Notaries = req.Notaries"},
 		"one notary is believed": {"../../notary/record.go",
 			"\tlast := slices.MaxFunc", "\trecords = records[:1]\n\tlast := slices.MaxFunc"},
-		"a late request lowers a promise": {"../../notary/record.go",
-			"p = p.With(r.Promise)\n\t}\n\tr.Epoch", "}\n\tr.Epoch"},
-		"a notary and its replica are bad at once": {"random_losses_test.go",
-			` || w.notaries != nil && w.notaries.of[r.id].bad != ""`, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Log(plant(t, m).Failures(t, "TestRandomWalksWithNotaries", "broken promise", "-walks", "100000")[0])
