@@ -38,6 +38,7 @@ type scan struct {
 	source  stream.Source // nil until the first Next
 	written stream.Source // the part of source that is not generated
 
+	total            int // the samples of the times that it has been open before
 	samples, skipped int
 	fruitless        int // Progress records in a row
 	progress         stream.Record
@@ -184,5 +185,6 @@ func (s *scan) Close() {
 	s.lent.Release()
 	s.server.samples.Add(int64(s.samples))
 	s.held += time.Since(s.opened)
+	s.total += s.samples
 	s.source, s.written, s.samples = nil, nil, 0
 }

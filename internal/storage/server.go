@@ -26,6 +26,8 @@ const (
 	// scanReview is how long an unread scan stays open, while nothing waits for its memory.
 	// A task's merge of hundreds of shards comes back to each only after seconds.
 	scanReview = 5 * time.Second
+	// smallSamples is the most that a small query reads from one replica. Its time says less, since bulk work delays it.
+	smallSamples = 1 << 18
 )
 
 // Config is what a Server needs.
@@ -110,8 +112,8 @@ func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 		open = (&blockSource{scan: sc, plain: req.BlocksAfter}).open
 	}
 	err = sc.pump.Run(req.Request, open)
-	// The parts of a large job may be as brief, but each has a range of keys, or takes a sample of them.
-	if err == nil && sc.held < feed.MinSlice && req.After.IsZero() && len(req.Through) == 0 && req.Thin <= 1 {
+	// The parts of a large job may be as small, but each has a range of keys, or takes a sample of them.
+	if err == nil && sc.total <= smallSamples && req.After.IsZero() && len(req.Through) == 0 && req.Thin <= 1 {
 		s.foreground.Note()
 	}
 	return err

@@ -12,4 +12,4 @@ In the simulation, calls take 6 times as long over an export's first 3 s, and sm
 
 **Fix.** [Stricter paces](../yielding-to-late-writes.md#three-more-attempts) and [shorter targets](writes-slow-down-beside-many-exporting-servers.md) had failed. Now [the scheduler decides](../bulk-work-at-low-priority.md): tasks run in processes of low priority, and other long streams yield the core.
 
-**Test.** `TestWritesComeFirstFromAnExportsStart` and `TestSmallQueriesComeBeforeAnExport`. They were simulations of the pace, which had no scheduler. They now run a real cluster on one core, with the same limit of 1.75.
+**Test.** `TestWritesComeFirstFromAnExportsStart` and `TestSmallQueriesComeBeforeAnExport`. They were simulations of the pace, which had no scheduler. They now run a real cluster on one core, with the same limit of 1.75 for in-cluster exports. [Other exports](some-bulk-work-still-delays-writes.md) do not yet meet it.

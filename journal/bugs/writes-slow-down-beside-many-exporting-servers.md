@@ -25,4 +25,4 @@ Lateness cannot tell a link's queue, which a slightly lower rate would empty, fr
 
 **Fix.** The two are now [dealt with apart](../bulk-work-at-low-priority.md). The scheduler divides the cores. On links, the target beside writes is 0.4 ms, plus the path's own jitter and an eighth of its round trip.
 
-**Test.** `TestBesideWritesTheQueueIsShort`, with its limits unchanged. `TestWritesComeFirstBesideManyExportingServers` now runs eight real workers on one core.
+**Test.** `TestBesideWritesTheQueueIsShort`, with its limits unchanged. `TestWritesComeFirstBesideManyExportingServers` now runs real workers on one core.

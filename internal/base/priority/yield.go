@@ -9,9 +9,9 @@ const (
 	// sliceTime is how long bulk work runs between two yields. A write meets a dozen such waits on its way.
 	sliceTime = 250 * time.Microsecond
 	// After a long wait the slice is longer, so that the work gets on even where busy programs would take every turn.
-	waitPerWork = 6
+	waitPerWork, longestSlice = 20, 10 * time.Millisecond
 	// headStart is how long a stream runs before it counts as bulk work.
-	headStart = 10 * time.Millisecond
+	headStart = 50 * time.Millisecond
 )
 
 // yieldsTo belongs to the process, as the scheduler does. A simulation of many nodes leaves it nil.
@@ -41,6 +41,6 @@ func (s *Slice) Check() {
 	case time.Until(s.ends) <= 0:
 		began := time.Now()
 		yield()
-		s.ends = time.Now().Add(min(max(sliceTime, time.Since(began)/waitPerWork), headStart))
+		s.ends = time.Now().Add(min(max(sliceTime, time.Since(began)/waitPerWork), longestSlice))
 	}
 }

@@ -2,6 +2,7 @@ package treesim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -145,6 +146,54 @@ func TestTasksYieldToWritesThatTheirServerNeverSees(t *testing.T) {
 		}
 		if !yielded {
 			t.Error("the task never heard of the writes")
+		}
+	})
+}
+
+// So many tasks share the least bound that each merge gets a grant only once it needs the frame.
+func TestAStreamThatWaitsForItsGrantIsNotReplaced(t *testing.T) {
+	if long.Short() {
+		t.Skip("its scenario is skipped")
+	}
+	knownbug.Expect(t, "spares were opened", func(t *testing.T) {
+		s := fleet(1)
+		s.task, s.hasWrites = true, true
+		scenario(t, "64 tasks", s, func(t *testing.T, c *cluster) {
+			c.export(nil)
+			c.fabric.change(func() { c.fabric.latency = 10 * time.Millisecond }) // which passes for a queue
+			c.export(nil)
+			races := c.races()
+			var tasks sync.WaitGroup
+			for shard := range fleetShards {
+				tasks.Go(func() {
+					req := everything()
+					req.Shards = []int{shard}
+					if err := c.readFrom(t.Context(), c.topology.Node("root-0"), req, &reading{}, func() {}); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			if tasks.Wait(); c.races() > races || len(c.suspects()) > 0 {
+				t.Errorf("%d spares were opened, and %v blamed", c.races()-races, c.suspects())
+			}
+		})
+	})
+}
+
+// Each wait for the bound is shorter than a tick, but together they are most of the time.
+func TestAStreamThatIsHeldBackIsNotTakenForSlow(t *testing.T) {
+	r, s := rand.New(rand.NewPCG(1, 1)), fleet(1)
+	s.shape.Shards, s.data, s.task, s.hasWrites = 1, newDataset(1), true, true
+	for n := range 4000 {
+		s.data.add(heavySeries(r, n, 1, 2<<10), nil)
+	}
+	scenario(t, "one shard", s, func(t *testing.T, c *cluster) {
+		c.export(nil)
+		c.fabric.change(func() { c.fabric.latency = 2 * time.Millisecond }) // which passes for a queue
+		c.export(nil)
+		races := c.races()
+		if c.export(nil); c.races() > races {
+			t.Errorf("%d spares were opened", c.races()-races)
 		}
 	})
 }

@@ -60,7 +60,7 @@ func copyDisk(t *testing.T, c *e2e.Cluster, name string) (restore func()) {
 
 func TestTwoOldDisksWithAFenceWaitForTheThird(t *testing.T) {
 	t.Parallel()
-	c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0")
+	c := e2e.Up(t, "--workers", "0", "--shards", "1", "--leaves", "0", "--mids", "0")
 	a, b, fenced := replicas[0], replicas[1], replicas[2]
 	c.Save(early)
 	c.Kill(fenced)
