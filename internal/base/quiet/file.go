@@ -18,6 +18,13 @@ func NewFile(raw syscall.RawConn) *File { return &File{raw: raw} }
 // maxCachedRead takes about a tenth of a millisecond to copy, for which nothing can preempt the caller.
 const maxCachedRead = 512 << 10
 
+// Each try is a further system call. A process that makes more than maxTries of them without waiting for
+// the network is reading scattered blocks, and the monitor then costs it less than asking does.
+const maxTries = 64
+
+// tries counts them since a socket last woke its reader.
+var tries atomic.Int64
+
 // ReadCached fills p, if the page cache has all those bytes.
 func (f *File) ReadCached(p []byte, offset int64) bool {
 	return len(p) <= maxCachedRead && f.try(offset, int64(len(p)), p)
@@ -28,7 +35,7 @@ func (f *File) IsCached(offset, size int64) bool { return f.try(offset, size, ni
 
 // try says no once the monitor is needed, so that the caller's ordinary call wakes it.
 func (f *File) try(offset, size int64, into []byte) (isCached bool) {
-	if size <= 0 || f.isUnsupported.Load() || needsMonitor() {
+	if size <= 0 || f.isUnsupported.Load() || needsMonitor() || tries.Add(1) > maxTries {
 		return false
 	}
 	r := cachedRange{offset: offset, size: size, into: into}

@@ -31,6 +31,7 @@ func TestOnlyWhatIsCachedIsRead(t *testing.T) {
 	if cached.ReadCached(got, 0) {
 		t.Error("a process that has not looked at the network for long reads without its monitor")
 	}
+	notePoll()
 	polled.Store(int64(time.Hour))
 	defer notePoll()
 	if !cached.ReadCached(got, 0) {

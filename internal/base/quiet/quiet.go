@@ -68,7 +68,10 @@ var (
 	epoch  = time.Now()
 )
 
-func notePoll() { polled.Store(int64(time.Since(epoch))) }
+func notePoll() {
+	polled.Store(int64(time.Since(epoch)))
+	tries.Store(0)
+}
 
 // KeepMonitorAwake wakes the monitor, unless the process has just looked at the network.
 func KeepMonitorAwake() {
