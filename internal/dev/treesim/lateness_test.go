@@ -67,5 +67,8 @@ func TestANodeThatAnswersIsNoLongerAvoidedUnlessItKeepsFallingSilent(t *testing.
 				t.Errorf("should any stay a suspect: %t; the suspects are %v", staysSuspect, c.suspects())
 			}
 		}
+		if time.Sleep(time.Minute); len(c.suspects()) > 0 {
+			t.Errorf("%v are avoided although they answer", c.suspects())
+		}
 	})
 }

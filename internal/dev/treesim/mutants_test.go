@@ -316,7 +316,7 @@ var mutations = map[string]mutation{
 	"silent nodes are forgotten": {"query/watch.go", "answered != nil && !answered()", "answered != nil && false",
 		here, "TestALostMachineIsAvoidedUntilItAnswers", "forgotten"},
 	"silent nodes are never forgiven": {"query/watch.go", "answered != nil && !answered()", "answered != nil",
-		here, "TestALostMachineIsAvoidedUntilItAnswers", "although they answer"},
+		here, "TestANodeThatAnswersIsNoLongerAvoidedUnlessItKeepsFallingSilent", "although they answer"},
 	"a node that cannot be dialled is no suspect": {"query/attempt.go", "if inbound.Liveness().RoundTrip == 0 {", "if false {",
 		here, "TestALostMachineIsAvoidedUntilItAnswers", "again"},
 	"a roll call does not wait for most": {"query/rollcall.go", " || 2*len(silent) > len(r.attempts)", "",

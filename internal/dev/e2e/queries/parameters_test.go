@@ -69,7 +69,7 @@ func TestNoParameterThatCouldChangeAnAnswerIsIgnored(t *testing.T) {
 	expect(t, "a query in parts", postParts(t, c.URL+"/api/v1/query", "query", "sum(high)", "time", "660"), 200, `[660,"20"]`)
 	const minutes = "start=600&end=720"
 	for path, refused := range map[string][]string{
-		"query?query=low&time=600":                      {"match[]=high", "start=1", "shards=0", "allow_partial=true"},
+		"query?query=low&time=600":                      {"match[]=high", "start=1", "shards=0", "skip_shards=0"},
 		"query_range?query=low&step=60&" + minutes:      {"agg=max", "time=1", "after={}", "format=native"},
 		"export?match[]=low&" + minutes:                 {"limit=1", "timeout=1", "time=1", "lookback=1h", "lookback_delta=1h"},
 		"export?match[]=low&step=60&agg=max&" + minutes: {"lookback_delta=1h", "tz=Mars"},
