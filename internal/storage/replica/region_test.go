@@ -116,6 +116,13 @@ func (r *region) pauses() (longest [2]time.Duration) {
 	return longest
 }
 
+// hasSaved reports whether a sender has had a request saved since the last call of pauses.
+func (r *region) hasSaved(root int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.senders[root].waits) > 0
+}
+
 // medianWait returns that of a sender's requests since the last call of pauses.
 func (r *region) medianWait(root int) time.Duration {
 	r.mu.Lock()

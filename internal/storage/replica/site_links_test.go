@@ -95,6 +95,9 @@ func TestSitesAndLinksFailUnderLoad(t *testing.T) {
 	long.Only(t)
 	for name, fault := range placeFaults {
 		for seed, p := range []place{"x", "y", "z", "xy", "xz", "yz"} {
+			if testing.Short() && seed > 0 { // as under the race detector
+				break
+			}
 			t.Run(fmt.Sprint(name, ",", p), func(t *testing.T) {
 				t.Parallel()
 				inRegion(t, options{seed: uint64(seed), lacksNotaries: (seed+len(name))%2 == 0}, 2, func(r *region) {
@@ -121,6 +124,9 @@ func TestSitesAndLinksFailUnderLoad(t *testing.T) {
 func TestWritesGoAroundALossyLinkToTheLeadSite(t *testing.T) {
 	long.Only(t)
 	for seed := range uint64(4) {
+		if testing.Short() && seed > 0 {
+			break
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			inRegion(t, options{seed: seed, lacksNotaries: true}, 8, func(r *region) {

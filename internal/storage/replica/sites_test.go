@@ -43,6 +43,9 @@ func TestASiteThatHasJustReturnedStandsInQuickly(t *testing.T) {
 		0: whileStarting, 50 * time.Millisecond: whileStarting, 100 * time.Millisecond: whileStarting,
 		300 * time.Millisecond: maxSitePause, 500 * time.Millisecond: maxSitePause, 8 * time.Second: maxSitePause,
 	} {
+		if testing.Short() && gap > 0 { // as under the race detector
+			continue
+		}
 		t.Run(gap.String(), func(t *testing.T) {
 			t.Parallel()
 			for seed, second := range []string{"y", "z"} {
@@ -91,7 +94,9 @@ func TestABlackoutThatLeavesASiteDeadNeedsNoOperator(t *testing.T) {
 	long.Only(t)
 	orders := map[time.Duration][]string{0: {"xyz"}} // without a gap, all orders are the same
 	for _, gap := range []time.Duration{7 * time.Millisecond, 3 * time.Second, 30 * time.Second} {
-		orders[gap] = []string{"xyz", "xzy", "yxz", "yzx", "zxy", "zyx"}
+		if orders[gap] = []string{"xyz", "xzy", "yxz", "yzx", "zxy", "zyx"}; testing.Short() { // as under the race detector
+			orders[gap] = orders[gap][:1]
+		}
 	}
 	for gap, orders := range orders {
 		for seed, order := range orders {
@@ -166,7 +171,7 @@ func TestABadDiskInABlackoutLosesNothing(t *testing.T) {
 					})
 					r.pauses()
 					time.Sleep(time.Minute)
-					if hasWaited := len(r.senders[1].waits) == 0; hasWaited != test.waits[i] {
+					if hasWaited := !r.hasSaved(1); hasWaited != test.waits[i] {
 						r.t.Errorf("that the shard has waited for x is %v:\n%s", hasWaited, r.describe())
 					}
 					r.requireShown()
