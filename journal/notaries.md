@@ -31,7 +31,7 @@ Package `internal/storage/notary` has the invariants, and `raft/notary.go` the a
 | Walk 345,319 | [An older bug](bugs/a-crash-could-make-a-log-forget-a-leap.md), which needs a crash between the entries and the state. | Fixed. |
 | An independent tester (a model) | The machines of a site lost power 2 to 3 s apart. The last one dismissed its dead notaries, went on, and could prove nothing afterwards. | A replica without notaries now lets itself be fenced, unless its shard needs it. |
 
-After the first of those changes, about 450,000 walks lost no write. The run ended at walk 501,515, in which a second override began before the replicas had heard of the first. Its seed then set its disk aside for the first, and the shard waited for a third override. No replica had recovered by its notaries there, and it is not fixed.
+After the first of those changes, about 450,000 walks lost no write. The run ended at walk 501,515, in which a second override began before the replicas had heard of the first. Its seed then set its disk aside for the first, and the shard waited for a third override. That is [an open bug](bugs/an-override-right-after-another-can-lose-its-seed.md), in which notaries play no part.
 
 The walks catch a replica that believes one notary, or a log that ends before its promise. Other rules are too rarely decisive for them, and have tests of their own. Even letting a notary and its replica be bad at once broke nothing in 100,000 walks, so they say little about old disks of notaries.
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/notary"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -15,12 +16,26 @@ import (
 // which it changes at any time. A promise may reach only one of them, and the other late or never. Their disks go back
 // or are emptied too, but never while their replica's own disk is bad.
 func TestRandomWalksWithNotaries(t *testing.T) {
-	takeWalks(t, func(seed uint64) *walk {
-		w := newWalk(seed)
-		w.notaries = &notaries{walk: w}
-		return w
-	})
+	takeWalks(t, newWalkWithNotaries)
 	requireSeen(t, notaryEvents[:], seenOfNotaries[:])
+}
+
+func newWalkWithNotaries(seed uint64) *walk {
+	w := newWalk(seed)
+	w.notaries = &notaries{walk: w}
+	return w
+}
+
+// In this walk an override freezes a replica that has yet to hear of the override before, and makes it the seed.
+func TestAnOverrideRightAfterAnotherKeepsItsSeed(t *testing.T) {
+	knownbug.Expect(t, "the shard never recovers", func(t *testing.T) {
+		defer func() {
+			if failure := recover(); failure != nil {
+				t.Error(explain(failure))
+			}
+		}()
+		newWalkWithNotaries(501515).run()
+	})
 }
 
 const (
