@@ -142,14 +142,21 @@ func (c *oneCore) timer(request func(number int64) *http.Request) (measure func(
 func (c *oneCore) requireFirst(measure func() float64, args []string) {
 	measure() // the nodes make their links
 	alone := measure()
-	c.start(c.export(args...))
+	export := c.export(args...)
+	c.start(export)
 	e2e.Eventually(c.t, func() error {
 		if !strings.Contains(c.Sluice("status", "--json").Stdout, `source=\"synthetic\"`) {
 			return errors.New("no export has begun")
 		}
 		return nil
 	})
-	slowdown := measure() / alone
+	beside := measure()
+	if err := export.Process.Kill(); err != nil {
+		c.t.Fatal(err)
+	}
+	c.AwaitIdle()
+	// A core runs at half its speed while its sibling thread is busy, which may have begun meanwhile.
+	slowdown := beside / max(alone, measure())
 	if c.t.Logf("requests take %.2f times as long", slowdown); slowdown > mostSlowdown(args) {
 		c.t.Errorf("that is over %v", mostSlowdown(args))
 	}
