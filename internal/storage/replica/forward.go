@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -57,6 +58,8 @@ func (s *session) answerForward(ctx context.Context, from int, message []byte) (
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(s.cfg.limits.batchBytes)*time.Second/slowestLink)
+	defer cancel()
 	return s.peers.Call(ctx, to, forwardedCall, message)
 }
 
