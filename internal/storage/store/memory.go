@@ -35,9 +35,17 @@ func (m *memory) indexBytes(v *version.View) int64 {
 }
 
 // limits returns the size at which the active memtable is frozen, and the size of all memtables at which Apply waits for
-// a seal. The difference is the slack for the next memtable during the seal.
+// a seal. The difference is the slack for the next memtable during the seal. It is three tenths if that holds
+// a sample of every series, so that no write waits for the seal. Otherwise fewer seals are worth more.
 func (m *memory) limits(v *version.View) (freeze, wait int64) {
-	room := m.room(v)
+	const firstSampleBytes = 72 // a line, and its place in the index
+	room, series := m.room(v), int64(0)
+	for each := range v.Memtables {
+		series = max(series, each.SeriesWithSamples.Load())
+	}
+	if slack := room * 3 / 10; firstSampleBytes*series <= slack {
+		return room - slack, room - m.repeatBytes(v)
+	}
 	return room * 8 / 10, room - m.repeatBytes(v)
 }
 
@@ -87,7 +95,7 @@ func (m *memory) shrinkToFit(v *version.View) {
 
 func (m *memory) resize(bytes int64) { m.leased.Store(m.lease.Resize(bytes)) }
 
-// locatorRoom is for what only repeated and late samples need. It is half of the slack, so it never brings a seal forward.
+// locatorRoom is for what only repeated and late samples need. It is half of the slack at most, so it never brings a seal forward.
 func (m *memory) locatorRoom(v *version.View) int64 { return m.room(v)/10 - m.budget.Spared() }
 
 // repeatBytes returns what those indexes hold.

@@ -33,7 +33,8 @@ type View struct {
 type Memtable struct {
 	Began  uint64
 	Series *table.Fresh
-	Bytes  atomic.Int64
+	// These follow each command, and are read without the lock.
+	Bytes, SeriesWithSamples atomic.Int64
 
 	Mu      sync.RWMutex
 	Samples *head.Head
