@@ -33,18 +33,20 @@ Seven misses of about 20 ns, when they overlap, and a seal every 25 samples make
 
 ## Results
 
-Against 94bc2de8 with 1,074 bytes a series, which takes 2.0 to 2.3 µs and 13.1 bytes of disk writes for a live sample, and 42 to 45 µs for a new series:
+On a machine of 32 AMD EPYC cores that ran only these clusters, three at a time on separate cores and one disk. A large shard had 18 cores, and the others 7.
 
-| Series; bytes of cap for each | Live µs | Disk bytes | New µs | Worst write, s: new; live | Peak of the cap |
-|---|---|---|---|---|---|
-| 2 million; 1,074 | 1.6, 2.0 | 7.7, 10.5 | 30, 36 | 2.1; 0.3, 3.3¹ | 76% |
-| 2 million; 400 | 2.4, 2.5 | 13.7, 14.8 | 37, 39 | 4.4; 2.8 | 83% |
-| 2 million; 300 | 2.4, 2.4, 2.8 | 12.7 to 14.6 | 49 to 68 | 3.2 to 5.6; 4.7 to 6.8 | 83% |
-| 2 million; 200 | **17** | **85** | 57 | 3.2; 5.4 | 82% |
-| 8 million; 400 | 2.4 | 10.1 | 63 | 4.5; 2.1 | 79% |
-| 20 million; 300² | 1.9 | 11.0 | 54 | 5.5; 4.2 | 84% |
+| Program; series; bytes of cap for each | Live µs | Disk bytes a sample | New µs | Worst write, s: new; live | Peak of the cap | Export of 2% beside writes, s |
+|---|---|---|---|---|---|---|
+| 94bc2de8; 2 million; 1,074 | 1.81, 1.57 | 13.1 | 34, 23 | 2.0; 0.4 | 68% | 0.33, 0.90 |
+| Now; 2 million; 1,074 | 1.46, 1.42 | 7.7¹ | 24, 22 | 1.2; 0.3 | 62% | 0.79, 0.98 |
+| Now; 2 million; 400 | 1.80 | 9.9 | 49 | 2.9; **8.4** | 83% | 1.26 |
+| Now; 2 million; 300 | 2.02 | 13.3 | 38 | 2.3; **6.6** | 83% | |
+| Now; 20 million; 300 | 2.03 | 13.3 | 50 | 2.9; **7.1** | 84% | |
+| An earlier step; 2 million; 200 | **17** | **85** | 57 | 3.2; 5.4 | 82% | |
 
-¹ With a slack of a fifth. Roomy nodes have three tenths again. ² On a machine of its own, before the two wrong guesses below were fixed.
+¹ Its first seal was still to come, so this row and its CPU flatter it. On the shared machine, 70 minutes with a seal took 10.5 bytes.
+
+The shard of 20 million kept its leader. A killed replica replayed 15 minutes and was ready after 18 s; a full memtable has about 24. A refill of 5.7 GB took 28 s, in place of 58 s for 5.1 GB on a busy machine.
 
 At 20 million, 94bc2de8 took 93 µs for a new series, and by a model 36 bytes of disk writes for a sample. The store alone, with 200,000 series, takes 2.1 to 2.3 µs for a late sample in sealed time in place of 4.0 to 4.6, and 1.0 to 1.4 in place of 1.45 in the memtable (three runs each, in turn).
 
@@ -56,8 +58,9 @@ At 20 million, 94bc2de8 took 93 µs for a new series, and by a model 36 bytes of
 ## What stands in the way
 
 - **There is still a cliff**, now between 250 and 300 bytes a series in a shard of 2 million. A series' first sample takes a whole line of 64 bytes, so a memtable that cannot hold one for each series is sealed every minute. Smaller first lines would make it a slope.
-- **The worst write is over 3 s** under a burst. A seal reports no progress while it sorts new keys, finishes a table, or syncs, and a tight cap leaves the kernel little room for dirty pages.
+- **The worst write is over 3 s** under a burst of live samples. We have not found out why. A seal reports no progress while it sorts new keys, finishes a table, or syncs, and a tight cap leaves the kernel little room for dirty pages.
 - **A tight node has little page cache.** Beside writes, 2% of 47 minutes took 3.9 s at 400 bytes, against 0.9 to 1.6 s at 1,074.
 - **Late samples in a cluster gain less than the store's figures.** One late minute cost 7.7 µs against 10.0 in a roomy node, and 11 to 40 in tight ones. There it adds a line to each series, which brings a seal forward, and the search for gaps reads a cold disk.
+- **A list of 100 values among 300,000 ended ones** takes 252 ms, and their series 75 ms. It took 15 to 30 times as long as those, and the aim was three.
 - **Eight hours in one batch** cost 0.2 µs a sample, as before. Nothing was tried for that, nor for meters that report every 15 minutes.
 - **No machine has carried a whole machine's load.** The script's header has the command, which needs about 60 GB of memory and as much disk.
