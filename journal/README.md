@@ -32,6 +32,9 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Forty queries at once](forty-queries-at-once.md): why memory alone let an overloaded cluster answer nothing.
 - [A herd waits for its answers](a-herd-waits-for-its-answers.md): keeping probes quick behind thousands of senders.
 - [A query keeps its count of shards](a-query-keeps-its-count-of-shards.md): how reads, writes and clients follow a split, and what else stopped at twice the size.
+- [Reading in one's own site](reading-in-ones-own-site.md): each site's tree, the nearest witness, workers and clients.
+- [Answers without a quorum](answers-without-a-quorum.md): unconfirmed reads, and partial PromQL by running again.
+- [Learning how late answers come](learning-how-late-answers-come.md): false suspicion on a busy fleet.
 
 ## PromQL
 
@@ -72,6 +75,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Excerpts](excerpts.md): a copy of a nightly job's series, how the cluster learns the job, and what each range of keys still costs.
 - [A memtable of lines](a-memtable-of-lines.md): samples stay integers from the log to the day's chunk, seals come half as often, and they rest.
 - [Stubs for archived days](stubs-for-archived-days.md): why archiving is a local merge that compares each series, how a scout batches reads, and how attaching goes through the log.
+- [A series in 300 bytes, and shards of 20 million](a-series-in-300-bytes.md): leases, parallel seals and replay, and the cliff that remains.
 
 ## Writes and recovery
 
@@ -138,6 +142,9 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A new voter recovers from one peer](a-new-voter-recovers-from-one-peer.md): a proof that needs no new format.
 - [The map in three sites](the-map-in-three-sites.md): why nine, eight or six placers, and what keeping a silent site's seats broke.
 - [One replica in each site](one-replica-in-each-site.md): what a site is, what is refused, and how a lost one is rebuilt.
+- [Leading from the first site](leading-from-the-first-site.md): where the lead belongs, what crosses sites, and what each fault of a link costs.
+- [Notaries](notaries.md): how a disk proves that it is current, and why that is off by default.
+- [A site that stands in](a-site-that-stands-in.md): six waits for a dead site, one behind another.
 
 ## Clients and files
 
@@ -227,13 +234,17 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Loading a night](loading-a-night.md): files as live writes leave them, without the writes; senders without state.
 - [Ranges only where they pay](ranges-only-where-they-pay.md): `--parallel` begins as one request.
 - [Many short series](many-short-series.md): what an export costs for each series, and where that goes.
-- [Yielding to late writes](yielding-to-late-writes.md): who knows that an export harms writes, and how it then slows down.
 - [The true night](the-true-night.md): 1.5 billion stored series beside 25 million samples a second, with each stage beside its floor.
 - [Lists that remember their evidence](lists-that-remember-their-evidence.md): exact lists of labels beside live writes, without reading chunks.
 - [What a small query costs](what-a-small-query-costs.md): caches on loan from the ledger, and each change timed by itself.
 - [A task that resamples](a-task-that-resamples.md): why a night with steps of a minute skips the leaves.
 - [A fifth of the night, on all 800 shards](a-fifth-of-the-night-on-all-shards.md): short series, small queries, a midnight and a doubling, on a fleet.
 - [Three turns at full size](three-turns-at-full-size.md): the last release and this one on the same 219 machines, and a second doubling.
+- [Where the night's time goes](where-the-time-goes.md): the full size on the target's cores and memory, by phase and beside the limit.
+- [Bulk work at low priority](bulk-work-at-low-priority.md): workers, yields, the link's target, and probes behind a herd.
+- [A cheaper night on storage](a-cheaper-night-on-storage.md): blocks from the witness, edges, quiet reads, and why the cost is not halved.
+- [Resampling in the encoder](resampling-in-the-encoder.md): a stepped night at the cost of a raw one, and what is left of a worker's CPU.
+- [What a quiet link costs](what-a-quiet-link-costs.md): pings, and not small frames, were the chatter.
 
 ## Checking
 
@@ -257,6 +268,7 @@ These describe designs that are gone. Their figures and failures still explain t
 | Entry | Replaced by |
 |---|---|
 | [Exports yield, by the delay of tiny calls](exports-yield.md) | [A bound on the bytes in flight](a-bound-on-the-bytes-in-flight.md) |
+| [Yielding to late writes](yielding-to-late-writes.md) | [Bulk work at low priority](bulk-work-at-low-priority.md) |
 | [Ordering racing writes](ordering-racing-writes.md) | [Gathering writes](gathering-writes.md) |
 | [Which votes a restarted replica keeps](which-votes-a-restarted-replica-keeps.md) | [Each shard is an ordered log](an-ordered-log.md) |
 | [Lifting a fence takes both fencers](lifting-a-fence.md) | [Recovering without trusting a disk](recovering-without-trusting-a-disk.md) |

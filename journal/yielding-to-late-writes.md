@@ -1,3 +1,5 @@
+Replaced by [Bulk work at low priority](bulk-work-at-low-priority.md).
+
 # Yielding to late writes
 
 **Problem.** At full size, commit fd531f7c's cold night took 17 to 21 s alone, and 34 to 45 s beside 25 million samples a second, with 70% of the cores idle. Over five nights a task's output fell from 223 to 86 MB/s.

@@ -1,13 +1,11 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 36 are open in whole or in part, and 946 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 31 are open in whole or in part, and 959 are fixed or closed.
 
 ## Open
 
 - [A map that forgets a fresh record](a-map-that-forgets-a-fresh-record.md) (loss)
-- [A correction can be read in another spelling than its table](a-correction-can-be-spelt-unlike-its-table.md) (wrong answer)
-- [A root that starts late hides a running leaf](a-late-root-hides-a-running-leaf.md) (wrong answer)
-- [Import leaves out three things that can tell tables apart](import-leaves-out-three-things-that-tell-tables-apart.md) (wrong answer)
+- [A header can say whose a table is, and import leaves that out](a-header-can-say-whose-a-table-is.md) (wrong answer)
 - [Sums without a manifest pass for raw samples](sums-without-a-manifest-pass-for-raw-samples.md) (wrong answer)
 - [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
 - [A follower whose seals fail confirms more than a full disk lets it apply](a-follower-whose-seals-fail-confirms-too-much.md) (hang)
@@ -16,30 +14,27 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A new voter that the map never heard of](a-new-voter-that-the-map-never-heard-of.md) (hang)
 - [A read error at a start can set sound logs aside](a-lasting-read-error-sets-sound-logs-aside.md) (hang)
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
-- [A site that has just returned stands in slowly](a-site-that-has-just-returned-stands-in-slowly.md) (hang)
+- [An override right after another can lose its seed](an-override-right-after-another-can-lose-its-seed.md) (hang)
 - [Failures that nobody has explained yet](failures-that-nobody-has-explained.md) (hang)
 - [nginx stays with a frozen root](nginx-stays-with-a-frozen-root.md) (hang)
 - [One stuck shard holds up a growth](one-stuck-shard-holds-up-a-growth.md) (hang)
-- [Restarts at both ends of a cut link stop a shard](restarts-at-both-ends-of-a-cut-link-stop-a-shard.md) (hang)
 - [Stores that were set aside mend no peer](stores-that-were-set-aside-mend-no-peer.md) (hang)
 - [Two moves still stall](two-moves-still-stall.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [Waits that the design still has](waits-that-the-design-still-has.md) (hang)
 - [A cut-off root can still have the last word for plain clients](a-cut-off-root-can-still-have-the-last-word.md) (promise)
-- [A lossy link pauses writes](a-lossy-link-pauses-writes.md) (promise)
+- [A longer path passes for a queue](a-longer-path-passes-for-a-queue.md) (promise)
 - [A lost last block in two logs stops the shard](a-lost-last-block-in-two-logs-stops-the-shard.md) (promise)
 - [A rebuilt map reports a loss in a whole shard](a-rebuilt-map-reports-a-loss-in-a-whole-shard.md) (promise)
 - [A row of splits keeps senders behind](a-row-of-splits-keeps-senders-behind.md) (promise)
 - [A split on slow disks fails writes](a-split-on-slow-disks-fails-writes.md) (promise)
-- [A sudden herd delays probes](a-sudden-herd-delays-probes.md) (promise)
 - [An old disk can be kept for nothing](an-old-disk-can-be-kept-for-nothing.md) (promise)
 - [Cancellation and memory have remaining gaps](cancellation-and-memory-have-remaining-gaps.md) (promise)
-- [Exports on full cores delay writes](exports-on-full-cores-delay-writes.md) (promise)
 - [One late ping keeps a slow leader](one-late-ping-keeps-a-slow-leader.md) (promise)
 - [Short stalls and stray files remain](short-stalls-and-stray-files-remain.md) (promise)
 - [Small frames overfill a slow link](small-frames-overfill-a-slow-link.md) (promise)
+- [Some bulk work still delays writes](some-bulk-work-still-delays-writes.md) (promise)
 - [Too few spares leave a shard weaker](too-few-spares-leave-a-shard-weaker.md) (promise)
-- [Writes and small queries slow down beside many exporting servers](writes-slow-down-beside-many-exporting-servers.md) (promise)
 
 ## Fixed
 
@@ -266,6 +261,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A column of numbered zones was not compared with `--tz`](a-numbered-zone-was-not-compared.md)
 - [A complete backup had an expired day for some series only](a-day-expired-in-the-middle-of-a-backup.md)
 - [A complete query export counted an expired day for some series only](a-query-counted-an-expired-day-for-some-series.md)
+- [A correction could be read in another spelling than its table](a-correction-can-be-spelt-unlike-its-table.md)
 - [A correction of one column made a second series](a-correction-of-one-column-made-a-second-series.md)
 - [A correction with respelt labels counts twice](a-respelt-correction-counts-twice.md)
 - [A counter named `lifetime_wh` was taken for the time](a-counter-was-taken-for-the-time.md)
@@ -339,6 +335,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A retried write got 400 for a sample that had been saved](a-retried-write-was-refused-for-its-replacement.md)
 - [A root of the last release cuts PromQL to one shard's cutoff](an-old-root-cuts-promql-to-one-shards-cutoff.md)
 - [A root served a history without the writes that it had confirmed](a-root-served-a-history-without-its-own-writes.md)
+- [A root that starts late hides a running leaf](a-late-root-hides-a-running-leaf.md)
 - [A root's own retry brought back deleted samples](a-cut-retry-undoes-a-deletion.md)
 - [A row of units replaced the header](a-row-of-units-replaced-the-header.md)
 - [A run that found a night fresh left an older run to publish deleted readings](a-fresh-verdict-left-an-older-run-to-publish.md)
@@ -408,6 +405,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Import believed names and types](import-believed-names-and-types.md)
 - [Import exited with 0 for one part of two, and when every sample had expired](import-exited-0-for-a-part.md)
 - [Import left out a folder's files by their endings](a-folders-files-were-left-out-by-their-ending.md)
+- [Import left out three things that can tell tables apart](import-leaves-out-three-things-that-tell-tables-apart.md)
 - [Import restored a split job that lacked a part, without a word](import-took-a-job-that-lacked-a-part.md)
 - [Import skipped every row, and exited with 0](skipping-every-row-was-a-success.md)
 - [Import's advice about periods left the other labels or readings out](the-advice-about-periods-left-other-columns-out.md)
@@ -497,6 +495,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A survey of one series with a long label killed both roots](a-survey-of-one-long-label-killed-roots.md)
 - [A task's message killed the server that it named](a-json-message-killed-query-servers.md)
 - [A waiting write kept the message that it had given back](a-waiting-write-kept-its-message.md)
+- [A withdrawal that failed crashed the client](a-withdrawal-that-failed-crashed-the-client.md)
 - [An archive could exhaust a small replica](an-archive-can-exhaust-a-small-replica.md)
 - [An empty line was taken for the header](an-empty-line-was-taken-for-the-header.md)
 - [An export's history could be cleared before it had its timer](a-history-races-its-timer.md)
@@ -557,6 +556,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A leader that could not call its peers kept the lead](a-leader-that-could-not-dial-kept-the-lead.md)
 - [A leader that could not seal stopped deletions](a-leader-that-could-not-seal-stopped-deletions.md)
 - [A leader that lost large packets kept the lead](a-leader-that-lost-large-packets-kept-the-lead.md)
+- [A leader that nobody could call kept the lead](a-leader-that-nobody-could-call-kept-the-lead.md)
 - [A leader with no room to mend its store kept the lead, and refused repeats](a-leader-with-no-room-to-mend-kept-the-lead.md)
 - [A lift that could not be committed ended the leader's vouching](a-lift-that-could-not-be-committed.md)
 - [A log that hung stalled its node's tasks](a-hung-log-stalled-its-node.md)
@@ -594,6 +594,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A sender that repeated lost samples failed the other senders' writes](a-refused-repeat-failed-other-senders.md)
 - [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
 - [A shard that was down failed exports that did not read it](a-down-shard-failed-exports-that-did-not-read-it.md)
+- [A site that has just returned stands in slowly](a-site-that-has-just-returned-stands-in-slowly.md)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md)
 - [A slow log set its node's pace](a-slow-log-set-its-nodes-pace.md)
 - [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
@@ -664,6 +665,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Renewing machines can cost the map](renewing-machines-can-cost-the-map.md)
 - [Replicas missed an added machine](replicas-missed-an-added-machine.md)
 - [Restarted heirs gave up their stores](restarted-heirs-gave-up-their-stores.md)
+- [Restarts at both ends of a cut link stop a shard](restarts-at-both-ends-of-a-cut-link-stop-a-shard.md)
 - [Short pauses of a root failed or starved jobs](short-pauses-failed-or-starved-jobs.md)
 - [Silent spares stopped a cold start](silent-spares-stopped-a-cold-start.md)
 - [Spares copy damage that a replaced replica could mend](spares-copy-damage-that-a-replaced-replica-could-mend.md)
@@ -739,6 +741,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A control character in a prefix broke an export's listings](a-control-character-in-a-prefix.md)
 - [A copy of a cluster took over its original's backups](a-copy-took-its-originals-backups.md)
 - [A count that was cut got 499](a-count-that-was-cut-got-499.md)
+- [A crash could make a log forget a leap](a-crash-could-make-a-log-forget-a-leap.md)
 - [A cut, frozen or denied file ended a backup or a restore](a-cut-or-frozen-file-ended-backups-and-restores.md)
 - [A day's third patch stopped all backups on small servers](a-third-patch-stopped-a-small-servers-backups.md)
 - [A dead relay gave up a sound shard](a-dead-relay-gave-up-a-sound-shard.md)
@@ -763,6 +766,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A leaf that could not reach storage failed queries, and named a sound shard as missing](a-leaf-without-storage-names-a-sound-shard.md)
 - [A live follower on a slow link was fenced at every large round](a-follower-on-a-slow-link-was-fenced-at-every-large-round.md)
 - [A loss was named for ever](a-loss-was-named-for-ever.md)
+- [A lossy link pauses writes](a-lossy-link-pauses-writes.md)
 - [A lost block at an election stopped the shard](a-lost-block-at-an-election-stopped-the-shard.md)
 - [A lost machine cost a task one timeout for each of its replicas](a-lost-machine-costs-a-timeout-for-each-replica.md)
 - [A misspelt `--credentials` stayed for every later start](misspelt-credentials-stayed-for-later-starts.md)
@@ -819,6 +823,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A store that throttled failed reads of archived days](a-throttling-store-failed-archived-reads.md)
 - [A store that took long to complete an upload failed the export](a-slow-completion-was-taken-for-dead.md)
 - [A store that wants equal parts refused a table's copy of a night](equal-parts-refused-a-tables-copy.md)
+- [A sudden herd delays probes](a-sudden-herd-delays-probes.md)
 - [A table could not regain a lost file](a-table-could-not-regain-a-lost-file.md)
 - [A table of pages, the newest first, needs a flag](pages-that-are-newest-first-need-a-flag.md)
 - [A task with long keys passed the limit on parameters](a-task-with-long-keys-was-too-large.md)
@@ -850,6 +855,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export paused every 5 s beside light writes](an-export-pauses-for-light-writes.md)
 - [An export saved its record up to eight times a second](the-record-was-saved-too-often.md)
 - [An export that was stopped while it published did not say so](a-cancelled-commit-did-not-say-so.md)
+- [An export waits for a lost site on every tier](an-export-waits-for-a-lost-site-on-every-tier.md)
 - [An export was refused for another name of the same time zone](another-name-of-a-zone-was-refused.md)
 - [An export yielded although nothing else ran](an-export-yields-to-nothing.md)
 - [An idle store made no excerpt of a forecast](an-idle-store-made-no-excerpt-of-a-forecast.md)
@@ -875,6 +881,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Each selector of a query has the whole query's share of a leaf](a-querys-selectors-each-have-its-share-of-a-leaf.md)
 - [Empty old days failed a minimum that was set later](empty-old-days-failed-a-later-minimum.md)
 - [Every export failed on a store that refuses its own quoted ETag](a-store-refused-its-own-etag.md)
+- [Exports on full cores delay writes](exports-on-full-cores-delay-writes.md)
 - [fastparquet's LZ4 was refused](fastparquets-lz4-was-refused.md)
 - [Files from fastparquet were refused if they had INT96 times, or many categories](files-from-fastparquet-were-refused.md)
 - [Four plain tables were refused](four-plain-tables-were-refused.md)
@@ -965,6 +972,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [While a leaf was added, the status invented shards without a quorum](the-status-invents-a-lost-quorum.md)
 - [With shards by name, the probe for a cutoff asked one shard or none](the-probe-for-a-cutoff-asked-one-shard.md)
 - [With TLS, a cancelled export held its memory for 5.5 s](cancellation-took-five-seconds-with-tls.md)
+- [Writes and small queries slow down beside many exporting servers](writes-slow-down-beside-many-exporting-servers.md)
 
 ### Flaky tests
 
