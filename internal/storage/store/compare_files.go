@@ -172,9 +172,6 @@ func (c *fileComparison) compareCase(open *verdict.Case, isSealed bool, segments
 		if !f.Times.Overlaps(span) {
 			continue
 		}
-		if c.sealed.index.awaitGaps(f, c.reading.GoesOn); f.IsInGap(open.Number, span) {
-			continue
-		}
 		if err := c.compareSegment(open, f); err != nil {
 			return err
 		}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
@@ -23,8 +22,6 @@ type sealedIndex struct {
 	isBuilding atomic.Bool
 	// unbuiltBytes is set aside for the locator or the gaps that it makes.
 	unbuiltBytes atomic.Int64
-	// gapSearch is that pass, if it is one for gaps.
-	gapSearch atomic.Pointer[gapSearch]
 }
 
 // mayHold is false only if f has no sample of a series in span. It needs x.mu.
@@ -158,31 +155,8 @@ func (s *Store) locateSegment(_ *version.View, f *version.SegmentFile, onProgres
 	})
 }
 
-// A gapSearch is a pass over a segment for its gaps.
-type gapSearch struct {
-	segment *version.Handle
-	done    chan struct{}
-}
-
-// awaitGaps waits while another comparison searches f for its gaps, and goesOn allows.
-// Scattered reads of the same file would slow that pass, and it is about to make most of them needless.
-func (x *sealedIndex) awaitGaps(f *version.SegmentFile, goesOn func() bool) {
-	const review = 20 * time.Millisecond
-	for search := x.gapSearch.Load(); search != nil && search.segment == f.Handle && goesOn(); {
-		select {
-		case <-search.done:
-			return
-		case <-time.After(review):
-		}
-	}
-}
-
 func (s *Store) findGaps(f *version.SegmentFile, onProgress func()) error {
 	return s.buildIfRoom(f, f.GapsBytes(), func() error {
-		search := &gapSearch{f.Handle, make(chan struct{})}
-		s.sealed.gapSearch.Store(search)
-		defer close(search.done)
-		defer s.sealed.gapSearch.Store(nil)
 		gaps, err := f.Open().Gaps(onProgress)
 		f.Gaps.Store(gaps)
 		return err
