@@ -59,7 +59,7 @@ func (h *healing) canSpare(machine int) bool {
 
 // mayHaveBadNotary reports whether another disk of a machine's site is bad. Either may be the other's notary.
 func (h *healing) mayHaveBadNotary(machine int) bool {
-	return h.hasSites && slices.ContainsFunc(h.machinesIn(h.machines[machine].node.Rack), func(i int) bool {
+	return h.topology.Notaries && slices.ContainsFunc(h.machinesIn(h.machines[machine].node.Rack), func(i int) bool {
 		return i != machine && h.spoiled[i] != nil && !h.machines[i].isGone
 	})
 }
