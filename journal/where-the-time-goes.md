@@ -69,3 +69,56 @@ Each such switch opens more streams, on the machines that were already late.
 **Two smaller things.** The stepped night of the same selector doubled the excerpts, to 178 MB a replica, and the next night, across sites and beside their writing, took 39.7 s. With 1 GiB, `findNumbers` was 18% of storage's CPU under writes.
 
 So the order of work is: fewer and larger streams for each link; no suspicion or repetition without cause; priority for writes; and only then cheaper scans and encoders.
+
+## With workers, local reads and a cheaper witness
+
+1. What did [workers](bulk-work-at-low-priority.md), [local reads](reading-in-ones-own-site.md), [blocks from the witness](a-cheaper-night-on-storage.md) and [resampling in the encoder](resampling-in-the-encoder.md) gain together?
+2. What happens when the lead site is cut off in mid-night, at the full rate of writes?
+
+The code is commit d4399d25, on a new fleet of the same shape, for 16 minutes and 236 core-hours. So this is no comparison in turn, and three things differ: the replicas have 768 MiB, the roots' machines 8 cores, and each machine has two workers.
+Plain TCP moved 29.1 GB/s. A job now stays in one site, whose 64 machines moved 8.1 GB/s, so **this design's limit is 8.2 s**. The hardware's is 2.3 s. Every column but the first is across three sites, and all trailers were right.
+
+| | First night, beside the scrub | Cold | `--step 1m`, warm | Raw, warm, `--parallel 24` | `--step 1m`, beside 25 million samples a second |
+|---|---|---|---|---|---|
+| **Seconds** | 33.9 | 26.6 | 20.2 | 24.2 | **34.5** |
+| Over the hardware's limit; over one site's | 15; 4.1 | 12; 3.2 | 9; 2.5 | 11; 3.0 | 15; 4.2 |
+| Scans: half of the machines have finished; 90%; all | 32.5; 32.5; 34.0 | 26.0; 26.1; 26.1 | 18.2; 18.3; 18.3 | 21.9; 21.9; 21.9 | Not told from writes |
+| Uploads: machines that had any | 63 | 63 | 62 | 24 | 64 |
+| Uploads: half have begun | 11.7 | 8.5 | 4.2 | 2.6 | 7.0 |
+| Uploads: half have finished; 90%; all | 32.2; 33.0; 33.5 | 26.0; 26.8; 27.0 | 18.0; 18.7; 19.3 | 22.1; 23.1; 23.6 | 30.3; 31.8; 32.3 |
+| The uploading machines' cores until 90% had finished, %: computing | 52 | 31 | 44 | 42 | 44 |
+| Sending, in the tunnel and the kernel's threads | 22 | 24 | 27 | 30 | 28 |
+| Kept by their hosts | 6 | 5 | 7 | 3 | 8 |
+| Waiting for a disk | 0.3 | 0.2 | 0.2 | 0 | 0.2 |
+| Idle | 20 | 40 | 23 | 26 | 19 |
+| Storage, ns a sample | 121 | 40 | 46 | 19 | 102, with the writes |
+| Workers, ns a sample | 42 | 28 | 23 | 19 | 35, without the roots |
+| Tasks that failed or were cancelled | 103 | 60 | 41 | 0 | 54 |
+| Their share of all tasks' seconds, % | 25 | 18 | 12 | 0 | 16 |
+| The last machine to upload, over the median one: work; CPU for a byte | 1.1; 1.0 | 0.2; 6.1 | 1.3; 0.9 | 0.8; 1.5 | 0.6; 1.7 |
+
+| Single requests | Median | Slowest 1% |
+|---|---|---|
+| A write, from when it was due, at 24.2 million samples a second | 1.2 s | 4.3 s |
+| The same beside the night, when 21.8 million were saved | 3.7 s | 8.7 s |
+| One device's hour, beside writes | 206 ms | 675 ms |
+| The same beside the night | 288 ms | 1,433 ms |
+
+Two thirds of the senders wrote to roots outside the lead site. They had fallen behind as they started, and had not caught up when the night began.
+
+### What it says
+
+**The night beside writes now ends,** in 34.5 s, where it was half done after 100. Storage's CPU is less than half of what it was, and the logs that we kept have 17,000 false suspicions in six nights, where they had 142,000 in eight.
+**But it is still noticed:** writes lost a tenth of their rate, and the slowest small queries took twice as long.
+
+**The lead site's loss.** It was cut off 12 s into a stepped night that ran in the second site. The cut took 1.6 s to reach all machines. Counted from its start, half of the shards had a new leader after 1.6 s, 99% after 3.0, and the last that we found in the logs after 17.5.
+On seven of the eight remaining roots no request failed, and the longest wait of a write in the next ten seconds was 6.3 s, against 6.0 just before. **The eighth, which was the night's root, [ran out of memory](bugs/a-root-ran-out-of-memory-after-a-site-was-lost.md) 47 s after the cut.** The client had been given no other root, so the night failed, with an error.
+
+### What stands in the way
+
+- **One site does all the work.** Its machines are 60 to 80% busy, while the other two sites only witness. It is also the site that leads every shard. Tasks in all three would triple the links and cores, but send two thirds of the files across unless each site has a store.
+- **Many tasks are dearer than few.** With 24 tasks on 24 machines no task failed, and a sample cost 38 ns in place of about 68. They were no faster, since each had only four cores. The real 24 machines have 32 each, and with [80 large shards](../docs/deploying.md#sizing) a task has a tenth of the streams. That shape has not been run.
+- **The start is slow.** Half of the machines upload their first bytes after 3 to 8 s, which is the whole limit.
+- **Copies of slow tasks** still take an eighth or more of the tasks' time, though there is no tail to shorten.
+- **The first stepped night makes the replicas write excerpts again,** on both fleets, although it has the raw night's selector. The next night took 29.1 s, while storage read 761 GB and wrote about 220. That did not repeat on one machine, and we have not found the cause.
+- **The tunnel** takes a quarter of the busy machines' cores. A real network would not.

@@ -1,12 +1,13 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 31 are open in whole or in part, and 959 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 32 are open in whole or in part, and 959 are fixed or closed.
 
 ## Open
 
 - [A map that forgets a fresh record](a-map-that-forgets-a-fresh-record.md) (loss)
 - [A header can say whose a table is, and import leaves that out](a-header-can-say-whose-a-table-is.md) (wrong answer)
 - [Sums without a manifest pass for raw samples](sums-without-a-manifest-pass-for-raw-samples.md) (wrong answer)
+- [A root ran out of memory after a site was lost](a-root-ran-out-of-memory-after-a-site-was-lost.md) (crash)
 - [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
 - [A follower whose seals fail confirms more than a full disk lets it apply](a-follower-whose-seals-fail-confirms-too-much.md) (hang)
 - [A full disk keeps the segment of a deleted replacement](a-full-disk-keeps-a-deleted-replacement.md) (hang)
