@@ -21,6 +21,9 @@ const (
 	sweepMethod = "query.sweep" // a feed.OpenRequest with a tier, its shards, and the id to end
 	// Overload makes every worker look frozen, and each sweep calls every node. So a server begins one a second, after a burst.
 	sweepBurst = 32
+	// Each call that is late leads to several more on the tier below. On an overloaded server all are late, and one sweep
+	// would make 160,000. So such calls, of abandonBytes each, may take only an abandonShare-th of the server's memory.
+	abandonBytes, abandonShare = 8 << 10, 16
 )
 
 // abandon ends the descendants of a stream whose server, of the given tier, does not answer.
@@ -34,7 +37,7 @@ func (e *Engine) abandon(t *topology.Topology, server *topology.Node, id uint64,
 			nodes = append(nodes, e.cfg.Self)
 		}
 		for _, node := range nodes {
-			go callOr(
+			e.callOr(
 				func(ctx context.Context) error { return feed.Abandon(ctx, e.cfg.Network, node, id) },
 				func() { e.abandon(t, node, id, tier-1, group) })
 		}
@@ -72,7 +75,7 @@ func (e *Engine) sweep(t *topology.Topology, server *topology.Node, id uint64, t
 		part := feed.OpenRequest{Tier: tier - 1, Ancestors: []uint64{id}}
 		part.Shards, part.ShardCount = group, t.GrownTo()
 		owner := routeOf(server, t, tier-1, group[0]).Nodes[0]
-		go callOr(func(ctx context.Context) error {
+		e.callOr(func(ctx context.Context) error {
 			_, err := e.cfg.Network.Call(ctx, owner, sweepMethod, part.Encode())
 			return err
 		}, func() { e.sweep(t, owner, id, tier-1, group) })
@@ -93,11 +96,18 @@ func (e *Engine) answerSweep(ctx context.Context, from *topology.Node, request [
 	return nil, nil
 }
 
-// callOr makes a call, and runs otherwise unless that has succeeded within cancelWait.
-func callOr(call func(context.Context) error, otherwise func()) {
-	ctx, cancel := context.WithTimeout(context.Background(), releaseWait)
-	defer cancel()
-	if timer := time.AfterFunc(cancelWait, otherwise); call(ctx) == nil {
-		timer.Stop()
+// callOr begins a call, and runs otherwise unless that has succeeded within cancelWait. It does neither if too many are
+// under way. Nodes that only seem frozen then end their streams themselves, and a frozen one's end with its links.
+func (e *Engine) callOr(call func(context.Context) error, otherwise func()) {
+	if !e.abandoning.TryAcquire(1) {
+		return
 	}
+	go func() {
+		defer e.abandoning.Release(1)
+		ctx, cancel := context.WithTimeout(context.Background(), releaseWait)
+		defer cancel()
+		if timer := time.AfterFunc(cancelWait, otherwise); call(ctx) == nil {
+			timer.Stop()
+		}
+	}()
 }

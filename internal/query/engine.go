@@ -62,6 +62,7 @@ type Engine struct {
 	// isSweptByRoot says that this server's streams need no watch; see the function of that name.
 	isSweptByRoot bool
 	sweeps        *rate.Limiter
+	abandoning    *semaphore.Weighted // see callOr
 	// turn picks the replicas that this server reads far ahead from. It stays, and so do the links to them.
 	turn              int
 	confirming        quorum.Server
@@ -93,6 +94,7 @@ func NewEngine(cfg Config) *Engine {
 	})
 	e.confirming = quorum.Server{Topology: cfg.Topology, Health: e.health}
 	e.isSweptByRoot = isSweptByRoot(cfg.Topology.Snapshot(), cfg.Self)
+	e.abandoning = semaphore.NewWeighted(max(cfg.Self.Memory, topology.MinMemory) / abandonShare / abandonBytes)
 	e.sweeps = rate.NewLimiter(1, sweepBurst)
 	e.queue = admission.NewQueue(cfg.Ledger, cfg.Topology.Snapshot().Nodes, cfg.SelectorBytes)
 	e.guests, e.tableTurn = admission.NewGuests(cfg.Ledger), semaphore.NewWeighted(1)
