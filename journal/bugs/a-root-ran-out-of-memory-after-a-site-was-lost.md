@@ -1,6 +1,6 @@
 # A root ran out of memory after a site was lost
 
-**Class:** crash. **State:** open.
+**Class:** crash. **State:** open, until a run at full size shows that the fix ends it.
 
 **Found by** [a run at full size](../where-the-time-goes.md), once, on commit d4399d25. Release 94bc2de8 was not tried.
 
@@ -10,8 +10,10 @@ The kernel killed it 47 s after the cut, with 2.07 GB of anonymous memory. The s
 
 No saved write was lost that we know of, but nothing was read back. The promise that a query server keeps to its budget is broken.
 
-**Cause.** Not found.
+**Cause.** The likeliest is the sweep that ends a silent worker's streams. Only a job's root sweeps, and it had cancelled 45 tasks. Each call that is not answered within 250 ms leads to several more on the tier below, and on an overloaded root all are late.
+In one process, with no node answering, one sweep of this tree held 163,000 goroutines and 796 MiB that nothing had reserved, and 32 sweeps may begin at once. 94bc2de8 has the same recursion, with fewer spares.
+We have no heap profile or log line to show that sweeps ran on the fleet.
 
-**Fix.** None yet. Give the nightly job more than one `--server`, so that it can go on through another root.
+**Fix.** All such calls together may take a sixteenth of the server's memory, and one sweep now holds 132 MiB with its links. Further calls are dropped, so the streams of a worker that is really frozen can then last until its links break, after 8 s.
 
-**Test.** None yet.
+**Test.** `TestASweepThatNobodyAnswersHoldsLittleMemory` in `internal/query`. Nothing repeats the whole case.
