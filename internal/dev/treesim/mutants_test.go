@@ -281,7 +281,7 @@ var mutations = map[string]mutation{
 	"races have no budget":     script(machine, "m.Health.silenceBudget.AllowN(now, 1)", "true", "overload"),
 	"trials have no budget":    script(pace, "m.Health.trialBudget.AllowN(now, 1)", "true", "overload"),
 	"ticks do not stretch":     script(machine, "min(1+waiting/16, 16)", "1", "overload"),
-	"a slower spare is kept":   script(pace, "p.revertTo = t.replaced", "", "slow"),
+	"a slower spare is kept":   script(pace, "p.revertTo = t.replaced", "", "sites"),
 	"a suspect is never tried": script(pace, "|| rank <= slow && lag.length >= lastingPeriods*period", "", "slow"),
 	"the witness never sends data": {reader, "frequent := q.mismatch > mismatchLimit", "frequent := false",
 		here, "TestReplicasThatOftenDifferBothSendData", "one by one"},
