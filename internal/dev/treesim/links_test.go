@@ -201,6 +201,7 @@ func TestAStreamThatIsHeldBackIsNotTakenForSlow(t *testing.T) {
 func TestTasksBeginAtDifferentShards(t *testing.T) {
 	var first atomic.Pointer[string]
 	s := fleet(1)
+	s.rootApart = false // otherwise the first replica to work varies, whichever shard is opened first
 	s.task, s.work = true, func(node string) time.Duration {
 		first.CompareAndSwap(nil, &node)
 		return 0
