@@ -26,8 +26,9 @@ const (
 	// scanReview is how long an unread scan stays open, while nothing waits for its memory.
 	// A task's merge of hundreds of shards comes back to each only after seconds.
 	scanReview = 5 * time.Second
-	// smallSamples is the most that a small query reads from one replica. Its time says less, since bulk work delays it.
-	smallSamples = 1 << 18
+	// A small query reads at most smallSamples from one replica, within smallTime, which allows for bulk work that delays it.
+	// An export of many thin shards may read as few, but its reader holds each scan open for longer.
+	smallSamples, smallTime = 1 << 18, 150 * time.Millisecond
 )
 
 // Config is what a Server needs.
@@ -113,7 +114,7 @@ func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	}
 	err = sc.pump.Run(req.Request, open)
 	// The parts of a large job may be as small, but each has a range of keys, or takes a sample of them.
-	if err == nil && sc.total <= smallSamples && req.After.IsZero() && len(req.Through) == 0 && req.Thin <= 1 {
+	if err == nil && sc.total <= smallSamples && sc.held < smallTime && req.After.IsZero() && len(req.Through) == 0 && req.Thin <= 1 {
 		s.foreground.Note()
 	}
 	return err
