@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 32 are open in whole or in part, and 959 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 33 are open in whole or in part, and 959 are fixed or closed.
 
 ## Open
 
@@ -26,6 +26,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A cut-off root can still have the last word for plain clients](a-cut-off-root-can-still-have-the-last-word.md) (promise)
 - [A longer path passes for a queue](a-longer-path-passes-for-a-queue.md) (promise)
 - [A lost last block in two logs stops the shard](a-lost-last-block-in-two-logs-stops-the-shard.md) (promise)
+- [A lost link adds over a second to an export](a-lost-link-adds-over-a-second-to-an-export.md) (promise)
 - [A rebuilt map reports a loss in a whole shard](a-rebuilt-map-reports-a-loss-in-a-whole-shard.md) (promise)
 - [A row of splits keeps senders behind](a-row-of-splits-keeps-senders-behind.md) (promise)
 - [A split on slow disks fails writes](a-split-on-slow-disks-fails-writes.md) (promise)
