@@ -22,6 +22,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/operator"
 	"kestrelgrid.example/sluice/internal/base/priority"
 	"kestrelgrid.example/sluice/internal/httpapi/gate"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/link/auth"
 	"kestrelgrid.example/sluice/internal/link/transport"
@@ -83,7 +84,7 @@ type node struct {
 	gate          *gate.Gate
 	guard         auth.Guard
 	keyring       *keyring.Keyring // nil without credentials
-	mux           *http.ServeMux
+	mux           *route.Mux
 	handler       http.Handler // mux, and what the role puts around it
 	metrics       *prometheus.Registry
 	refusals      *prometheus.CounterVec
@@ -136,7 +137,7 @@ func run(ctx context.Context, end context.CancelCauseFunc, cfg Config, heap *hea
 		}
 	}
 	n := &node{
-		Config: cfg, topology: topology.Hold(cfg.Topology), mux: http.NewServeMux(), metrics: prometheus.NewRegistry(), end: end,
+		Config: cfg, topology: topology.Hold(cfg.Topology), mux: route.NewMux(), metrics: prometheus.NewRegistry(), end: end,
 	}
 	n.handler = n.mux
 	n.guard.TrustedNetwork = cfg.TrustedNetwork
@@ -198,7 +199,7 @@ func (n *node) loadOperator() (err error) {
 	if n.guard.Operator, err = operator.Load(filepath.Dir(n.TopologyFile), n.Topology.Cluster); err != nil {
 		return fmt.Errorf("the operator's token: %w", err)
 	}
-	n.mux.Handle("GET "+operator.Path, n.guard.Operator)
+	n.mux.Handle("GET "+operator.Path, route.Public, n.guard.Operator)
 	if err := operator.CreateUserToken(); err != nil {
 		n.Log.Debug("the user has no token for all clusters", "error", err)
 	}

@@ -6,17 +6,17 @@ import (
 	"net/http/pprof"
 	"net/url"
 	"runtime/debug"
-	"strings"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/base/operator"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/gate"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/prom"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/link/auth"
 	"kestrelgrid.example/sluice/internal/link/transport"
@@ -31,13 +31,13 @@ const (
 )
 
 func (n *node) registerRoutes() {
-	n.mux.Handle(transport.Path, n.network)
-	n.mux.HandleFunc("GET "+readyPath, n.serveReady)
-	n.mux.HandleFunc("GET "+healthyPath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "running") })
-	n.mux.HandleFunc("GET "+metricsPath, n.newScrapeHandler())
-	n.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	n.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	n.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	n.mux.Handle(transport.Path, route.Link, n.network)
+	n.mux.HandleFunc("GET "+readyPath, route.Public, n.serveReady)
+	n.mux.HandleFunc("GET "+healthyPath, route.Public, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "running") })
+	n.mux.HandleFunc("GET "+metricsPath, route.Public, n.newScrapeHandler())
+	n.mux.HandleFunc("GET /debug/pprof/", route.Administer, pprof.Index)
+	n.mux.HandleFunc("GET /debug/pprof/profile", route.Administer, pprof.Profile)
+	n.mux.HandleFunc("GET /debug/pprof/trace", route.Administer, pprof.Trace)
 }
 
 func (n *node) serveReady(w http.ResponseWriter, r *http.Request) {
@@ -52,60 +52,30 @@ func (n *node) serveReady(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprintln(w, state.Describe())
 }
 
-// classify returns what a route demands. It takes the pattern that the mux will
-// match, not the URL, so no spelling of a path reaches a route on easier terms.
-func classify(pattern string) (auth.Access, gate.Kind) {
-	path := pattern[max(0, strings.IndexByte(pattern, '/')):]
-	switch {
-	case path == transport.Path:
-		return auth.Peer, gate.Link
-	case path == "", // a 404 or 405
-		path == readyPath, path == healthyPath, path == metricsPath, path == operator.Path, path == "/{$}", path == "/status",
-		strings.HasPrefix(path, status.AssetsPath):
-		return auth.Public, gate.Brief
-	case path == status.Path, path == status.MapPath:
-		return auth.Inspect, gate.Brief
-	case path == task.RestorePath:
-		return auth.Administer, gate.Read
-	case path == "/api/v1/write":
-		return auth.Write, gate.Write
-	case path == writeproto.WithdrawPath:
-		return auth.Withdraw, gate.Brief
-	case path == "/api/v1/admin/replace":
-		return auth.Correct, gate.Write
-	case strings.HasPrefix(path, "/api/v1/") && !strings.HasPrefix(path, "/api/v1/admin/"):
-		return auth.Read, gate.Read
-	default:
-		return auth.Administer, gate.Brief
-	}
-}
-
-func mayChange(access auth.Access, kind gate.Kind) bool {
-	return access == auth.Administer || kind == gate.Write
-}
-
 // ServeHTTP passes a request through the guard and the gate to its route.
 func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer n.logPanic(r)
 	if site := n.topology.Snapshot().SiteOf(n.Self); site != "" {
 		w.Header().Set(result.SiteHeader, url.QueryEscape(site))
 	}
-	route, pattern := n.mux.Handler(r)
-	access, kind := classify(pattern)
-	r, err := n.authorize(r, access)
-	if kind == gate.Write {
+	handler, rule := n.mux.Find(r)
+	r, err := n.authorize(r, rule.Access)
+	if rule.Kind == gate.Write {
 		answer := &recordedAnswer{ResponseWriter: w}
 		defer n.refusedWrites.note(r, answer)
 		w = answer
 	}
-	if err == nil && mayChange(access, kind) && gate.HasHungUp(r) { // it may have made other changes since
+	if err == nil && rule.MayChange() && gate.HasHungUp(r) { // it may have made other changes since
 		err = fault.New(fault.Cancelled, "the client has hung up")
 	}
+	if err == nil && rule != route.Public {
+		err = params.OfURL(r).RefuseScope()
+	}
 	if err == nil {
-		err = n.enter(access, kind, w, r)
+		err = n.enter(rule, w, r)
 	}
 	if err != nil {
-		n.refuse(w, r, route, kind, fault.From(err))
+		n.refuse(w, r, handler, rule.Kind, fault.From(err))
 	}
 }
 
@@ -125,10 +95,10 @@ func (n *node) authorize(r *http.Request, access auth.Access) (*http.Request, er
 
 // enter counts a token's exports and edits, and serves it only while it has the right. A read then ends at once.
 // A change that has arrived whole goes on, since to cut it would leave its outcome open. A revocation waits for it.
-func (n *node) enter(access auth.Access, kind gate.Kind, w http.ResponseWriter, r *http.Request) error {
+func (n *node) enter(rule route.Rule, w http.ResponseWriter, r *http.Request) error {
 	account := token.SenderOf(r.Context()).Account
 	if account == nil {
-		return n.gate.Enter(kind, w, r, n.handler)
+		return n.gate.Enter(rule.Kind, w, r, n.handler)
 	}
 	switch r.URL.Path {
 	case "/api/v1/export", task.RunPath:
@@ -138,35 +108,35 @@ func (n *node) enter(access auth.Access, kind gate.Kind, w http.ResponseWriter, 
 			account.Edits.Add(1)
 		}
 	}
-	if mayChange(access, kind) {
+	if rule.MayChange() {
 		account.Changes.Add(1)
 		defer account.Changes.Add(-1)
 		if err := account.Revoked(); err != nil { // which may have come before this one was counted
 			return err
 		}
 	}
-	allowed, body, stop := n.guard.Watch(w, r, access)
+	allowed, body, stop := n.guard.Watch(w, r, rule.Access)
 	defer stop()
-	if kind != gate.Read && r.Method != http.MethodGet {
+	if rule.Kind != gate.Read && r.Method != http.MethodGet {
 		allowed = r.Context()
 	}
 	r = r.WithContext(allowed)
 	r.Body = body
-	return n.gate.Enter(kind, w, r, n.handler)
+	return n.gate.Enter(rule.Kind, w, r, n.handler)
 }
 
-func (n *node) refuse(w http.ResponseWriter, r *http.Request, route http.Handler, kind gate.Kind, err *fault.Error) {
+func (n *node) refuse(w http.ResponseWriter, r *http.Request, handler http.Handler, kind gate.Kind, err *fault.Error) {
 	n.refusals.WithLabelValues(string(err.Code)).Inc()
 	w.Header().Set("Connection", "close")
 	gate.Discard(w, r)
 	switch {
 	case err.Code == fault.Unauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
-	case kind == gate.Write:
+	case kind == gate.Write && err.Code != fault.BadRequest:
 		w = sendAgain{w}
 	}
-	if route, ok := route.(prom.Enveloped); ok {
-		route.Refuse(w, err)
+	if refuser, ok := handler.(route.Refuser); ok {
+		refuser.Refuse(w, r, err)
 	} else {
 		respond.Error(w, err)
 	}

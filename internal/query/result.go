@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -23,6 +24,8 @@ type Client struct {
 	// Token names the client's, and Sender holds it to its limits. A task has no Sender, since its root does that.
 	Token  string
 	Sender token.Sender
+	// Scope is the series that exist for the client. Only clients with the same Scope may share a result.
+	Scope selector.Scope
 	// Purpose says what kind of request this is, for the operator.
 	Purpose string
 	// Job, if set, is the id by which operators see and cancel this query and the others that serve one job.

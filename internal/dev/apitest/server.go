@@ -22,6 +22,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/export"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -75,7 +76,7 @@ func (s *Server) Held() int64 { return s.held.Load() }
 // Serve starts a Server. When the test ends, it checks that nothing is still held.
 func Serve(t testing.TB, options Options) *Server {
 	s := New(options)
-	mux := http.NewServeMux()
+	mux := route.NewMux()
 	export.RegisterOpener(mux, export.Config{
 		Topology: topology.Hold(&topology.Topology{Cluster: cmp.Or(options.Cluster, "test"), Shards: Shards}),
 		Ledger:   s.Ledger, Log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
@@ -111,8 +112,8 @@ func Serve(t testing.TB, options Options) *Server {
 }
 
 // RegisterLineage adds the route by which a root says that it keeps no logs, and so has no history to lose.
-func RegisterLineage(mux *http.ServeMux) {
-	mux.HandleFunc("GET "+result.LineagePath, func(w http.ResponseWriter, _ *http.Request) {
+func RegisterLineage(mux *route.Mux) {
+	mux.HandleFunc("GET "+result.LineagePath, route.Read, func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(result.Lineage{Now: time.Now().UnixMilli()})
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/dev/apitest"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/httpapi/task"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -44,7 +45,7 @@ func partial(job export.Job) export.Job {
 // reconfigure changes what a worker's tasks work with.
 func (s *server) reconfigure(change func(*task.Config)) {
 	change(&s.config)
-	task.Register(http.NewServeMux(), s.config)
+	task.Register(route.NewMux(), s.config)
 }
 
 // cutOff keeps a worker from a shard until a time. As in the tree, a query waits for it first.

@@ -24,6 +24,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/s3test"
 	"kestrelgrid.example/sluice/internal/format/result"
 	endpoints "kestrelgrid.example/sluice/internal/httpapi/export"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/httpapi/task"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -73,7 +74,7 @@ type server struct {
 	*process
 	node    *topology.Node
 	tree    *apitest.Server
-	mux     *http.ServeMux
+	mux     *route.Mux
 	methods map[string]transport.CallHandler
 	config  task.Config
 }
@@ -112,7 +113,7 @@ func (w *world) startServers(options apitest.Options) {
 		if node.Role == topology.Storage {
 			continue
 		}
-		s := &server{process: w.newProcess(node.Name), node: node, mux: http.NewServeMux()}
+		s := &server{process: w.newProcess(node.Name), node: node, mux: route.NewMux()}
 		s.methods = make(map[string]transport.CallHandler)
 		own := options
 		own.Memory, own.FrameBytes = cmp.Or(options.Memory, flow.Capacity(64<<20)), cmp.Or(options.FrameBytes, 1<<10)

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -42,23 +43,23 @@ type Config struct {
 	Undecided func(context.Context, *topology.Node) ([]int, error)
 }
 
-// Register adds the routes to mux. The caller keeps all but administrators out.
-func Register(mux *http.ServeMux, cfg Config) {
-	mux.HandleFunc("GET "+TicketPath, cfg.serveTicket)
-	mux.Handle("POST "+OverridePath, handleOrder(cfg, cfg.override))
-	mux.Handle("POST "+AcknowledgePath, handleOrder(cfg, cfg.acknowledge))
-	mux.Handle("POST "+AddMachinePath, handleOrder(cfg, cfg.addMachine))
-	mux.Handle("POST "+JoinPath, handleOrder(cfg, cfg.join))
-	mux.Handle("POST "+RemoveMachinePath, handleOrder(cfg, cfg.removeMachine))
-	mux.Handle("POST "+GrowPath, handleOrder(cfg, cfg.grow))
-	mux.Handle("POST "+GrowPlanPath, handleQuestion(cfg, cfg.planGrowth))
-	mux.Handle("POST "+HoldPath, handleOrder(cfg, cfg.hold))
-	mux.Handle("POST "+DrainPath, handleOrder(cfg, cfg.drain))
+// Register adds the routes to mux.
+func Register(mux *route.Mux, cfg Config) {
+	mux.HandleFunc("GET "+TicketPath, route.Administer, cfg.serveTicket)
+	mux.Handle("POST "+OverridePath, route.Administer, handleOrder(cfg, cfg.override))
+	mux.Handle("POST "+AcknowledgePath, route.Administer, handleOrder(cfg, cfg.acknowledge))
+	mux.Handle("POST "+AddMachinePath, route.Administer, handleOrder(cfg, cfg.addMachine))
+	mux.Handle("POST "+JoinPath, route.Administer, handleOrder(cfg, cfg.join))
+	mux.Handle("POST "+RemoveMachinePath, route.Administer, handleOrder(cfg, cfg.removeMachine))
+	mux.Handle("POST "+GrowPath, route.Administer, handleOrder(cfg, cfg.grow))
+	mux.Handle("POST "+GrowPlanPath, route.Administer, handleQuestion(cfg, cfg.planGrowth))
+	mux.Handle("POST "+HoldPath, route.Administer, handleOrder(cfg, cfg.hold))
+	mux.Handle("POST "+DrainPath, route.Administer, handleOrder(cfg, cfg.drain))
 	cfg.registerArchive(mux)
-	mux.Handle("POST "+AddTokenPath, handleOrder(cfg, cfg.addToken))
-	mux.Handle("POST "+LimitTokenPath, handleOrder(cfg, cfg.limitToken))
-	mux.Handle("POST "+RevokeTokenPath, handleOrder(cfg, cfg.revokeToken))
-	mux.Handle("POST "+ListTokensPath, handleQuestion(cfg, cfg.listTokens))
+	mux.Handle("POST "+AddTokenPath, route.Administer, handleOrder(cfg, cfg.addToken))
+	mux.Handle("POST "+LimitTokenPath, route.Administer, handleOrder(cfg, cfg.limitToken))
+	mux.Handle("POST "+RevokeTokenPath, route.Administer, handleOrder(cfg, cfg.revokeToken))
+	mux.Handle("POST "+ListTokensPath, route.Administer, handleQuestion(cfg, cfg.listTokens))
 }
 
 // handleQuestion serves a route that changes nothing, and so needs no ticket.

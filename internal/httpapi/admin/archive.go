@@ -8,14 +8,15 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/storage/archive"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
 var errNoArchive = fault.New(fault.BadRequest, "the cluster has no archive")
 
-func (cfg Config) registerArchive(mux *http.ServeMux) {
-	mux.HandleFunc("GET "+catalog.ArchivePath, func(w http.ResponseWriter, _ *http.Request) {
+func (cfg Config) registerArchive(mux *route.Mux) {
+	mux.HandleFunc("GET "+catalog.ArchivePath, route.Read, func(w http.ResponseWriter, _ *http.Request) {
 		t := cfg.Topology.Snapshot()
 		described := catalog.Archive{Holder: t.ArchiveHolder()} // in any case, since this server's file may be stale
 		if t.Archive.IsOn() {
@@ -23,11 +24,11 @@ func (cfg Config) registerArchive(mux *http.ServeMux) {
 		}
 		answer(w, described, nil)
 	})
-	mux.Handle("GET "+catalog.HeldPath, respond.OrError(cfg.held))
-	mux.HandleFunc("GET "+catalog.MarksPath, func(w http.ResponseWriter, r *http.Request) {
+	mux.Handle("GET "+catalog.HeldPath, route.Read, respond.OrError(cfg.held))
+	mux.HandleFunc("GET "+catalog.MarksPath, route.Read, func(w http.ResponseWriter, r *http.Request) {
 		answer(w, archive.Marks(r.Context(), cfg.Topology.Snapshot(), cfg.Network), nil)
 	})
-	mux.Handle("POST "+catalog.AttachPath, respond.OrError(cfg.attach))
+	mux.Handle("POST "+catalog.AttachPath, route.Administer, respond.OrError(cfg.attach))
 }
 
 // held sends heartbeats, since its time grows with the cluster.

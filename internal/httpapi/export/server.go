@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/model/daily"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/token"
@@ -57,31 +58,31 @@ type server struct {
 }
 
 // Register adds /api/v1/export, and the paths below it, to mux.
-func Register(mux *http.ServeMux, config Config) {
+func Register(mux *route.Mux, config Config) {
 	RegisterOpener(mux, config, backend.EngineOpener(config.Engine))
 }
 
 // RegisterOpener is Register with open in place of config.Engine.
-func RegisterOpener(mux *http.ServeMux, config Config, open backend.Opener) {
+func RegisterOpener(mux *route.Mux, config Config, open backend.Opener) {
 	// More would find no core, and stalled readers could use them to hold all Elastic memory.
 	formatters := min(2*int64(runtime.GOMAXPROCS(0)), config.Ledger.Limit(flow.Elastic)/2/formatterBytes)
 	s := &server{Config: config, open: open, metrics: newMetrics(config.Metrics), jobs: newJobMetrics(config.Metrics)}
 	s.formatters = make(chan struct{}, formatters)
 	s.histories = semaphore.NewWeighted(config.Ledger.Limit(flow.Elastic) / historyShare)
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
-		mux.HandleFunc(method+" /api/v1/export", s.serveExport)
-		mux.HandleFunc(method+" /api/v1/export/survey", s.aboutExport(s.serveSurvey))
-		mux.HandleFunc(method+" /api/v1/export/trailer", s.aboutExport(s.serveTrailer))
-		mux.HandleFunc(method+" "+result.TallyPath, s.aboutExport(s.serveTally))
-		mux.HandleFunc(method+" "+result.DailyInputPath, s.aboutExport(s.serveDailyInput))
-		mux.HandleFunc(method+" "+result.CutoffPath, s.aboutExport(s.serveCutoff))
-		mux.HandleFunc(method+" "+CountPath, respond.OrError(s.serveCount))
+		mux.HandleFunc(method+" /api/v1/export", route.Read, s.serveExport)
+		mux.HandleFunc(method+" /api/v1/export/survey", route.Read, s.aboutExport(s.serveSurvey))
+		mux.HandleFunc(method+" /api/v1/export/trailer", route.Read, s.aboutExport(s.serveTrailer))
+		mux.HandleFunc(method+" "+result.TallyPath, route.Read, s.aboutExport(s.serveTally))
+		mux.HandleFunc(method+" "+result.DailyInputPath, route.Read, s.aboutExport(s.serveDailyInput))
+		mux.HandleFunc(method+" "+result.CutoffPath, route.Read, s.aboutExport(s.serveCutoff))
+		mux.HandleFunc(method+" "+CountPath, route.Read, respond.OrError(s.serveCount))
 	}
-	mux.HandleFunc("POST /api/v1/export/stripe", respond.OrError(s.serveStripe))
-	mux.HandleFunc("POST "+result.JobPath, respond.OrError(s.serveJob))
-	mux.HandleFunc("POST "+result.DailyPath, s.aboutExport(s.serveDaily))
-	mux.HandleFunc("GET "+RetentionPath, respond.OrError(s.serveRetention))
-	mux.HandleFunc("GET "+result.ShardsPath, respond.OrError(s.serveShards))
+	mux.HandleFunc("POST /api/v1/export/stripe", route.Read, respond.OrError(s.serveStripe))
+	mux.HandleFunc("POST "+result.JobPath, route.Read, respond.OrError(s.serveJob))
+	mux.HandleFunc("POST "+result.DailyPath, route.Read, s.aboutExport(s.serveDaily))
+	mux.HandleFunc("GET "+RetentionPath, route.Read, respond.OrError(s.serveRetention))
+	mux.HandleFunc("GET "+result.ShardsPath, route.Read, respond.OrError(s.serveShards))
 }
 
 func (s *server) serveShards(w http.ResponseWriter, r *http.Request) error {

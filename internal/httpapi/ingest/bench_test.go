@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -64,7 +65,7 @@ func BenchmarkLiveWrites(b *testing.B) {
 	log := slog.New(slog.DiscardHandler)
 	coordinator := write.New(write.Config{Topology: topology.Hold(top), Network: idleLeaders{delay: 150 * time.Millisecond}, Ledger: ledger, Log: log})
 	defer coordinator.Close()
-	mux := http.NewServeMux()
+	mux := route.NewMux()
 	Register(mux, Config{Coordinator: coordinator, Ledger: ledger, Log: log, Outcomes: respond.NewOutcomes(log, prometheus.NewRegistry())})
 	random := rand.New(rand.NewPCG(1, 2))
 	bodies := make([][]byte, 100)

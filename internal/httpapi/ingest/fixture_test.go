@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/dev/promtest"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -25,7 +26,7 @@ type fixture struct {
 	*server
 	t   testing.TB
 	url string
-	mux *http.ServeMux
+	mux *route.Mux
 }
 
 // newFixture checks at the test's end that no memory is reserved any more.
@@ -42,7 +43,7 @@ func newIdleFixture(t testing.TB) *fixture {
 	cfg := Config{Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Log: slog.New(slog.DiscardHandler)}
 	cfg.Outcomes = respond.NewOutcomes(cfg.Log, prometheus.NewRegistry())
 	runEdit := func(ctx context.Context, _ string, edit write.Edit) error { return edit.Run(ctx) }
-	f := &fixture{server: newServer(cfg, inBatches(saveNothing), runEdit), t: t, mux: http.NewServeMux()}
+	f := &fixture{server: newServer(cfg, inBatches(saveNothing), runEdit), t: t, mux: route.NewMux()}
 	f.register(f.mux)
 	t.Cleanup(func() {
 		if reserved := f.ledger.Reserved(); reserved != 0 {

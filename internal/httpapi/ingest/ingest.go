@@ -30,6 +30,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/httpapi/ticket"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/write"
@@ -44,7 +45,7 @@ type Config struct {
 }
 
 // Register adds the endpoints to mux.
-func Register(mux *http.ServeMux, cfg Config) {
+func Register(mux *route.Mux, cfg Config) {
 	newServer(cfg, cfg.Coordinator.Save, cfg.Coordinator.WithTicket).register(mux)
 }
 
@@ -69,9 +70,9 @@ func newServer(cfg Config, save coordinatorFunc, withTicket ticket.Runner) *serv
 	}
 }
 
-func (s *server) register(mux *http.ServeMux) {
-	mux.HandleFunc("POST "+writeproto.Path, s.serveWrite)
-	mux.HandleFunc("POST "+writeproto.ReplacePath, s.serveReplace)
+func (s *server) register(mux *route.Mux) {
+	mux.HandleFunc("POST "+writeproto.Path, route.Write, s.serveWrite)
+	mux.HandleFunc("POST "+writeproto.ReplacePath, route.Correct, s.serveReplace)
 }
 
 // statusOf returns the status of a write that has ended with err. It gives 503 to all that may

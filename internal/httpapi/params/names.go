@@ -53,12 +53,26 @@ var misplaceable = []string{
 	"match[]", "query", "time", "start", "end", "step", "agg", "lookback_delta", "tz", "timeout", "limit",
 	"format", "native_version", "allow_partial", "allow_unconfirmed", "shard_wait", "shards", "skip_shards", "after", "after_time", "through",
 	"continues", "cluster", "thin", "tz_rules", "tz_digest", "cutoff", "match", "lookback", "day", "dry_run",
+	extraLabel, extraFilters, "extra_filters",
 }
 
 // RefuseMisplaced is RefuseUnread for the endpoints of Prometheus's API. It lets the parameters
 // pass that mean nothing in Sluice, since their clients send some for other servers and for proxies.
 func (f *Form) RefuseMisplaced() error {
 	return f.refuse(func(name string) bool { return slices.Contains(misplaceable, name) })
+}
+
+// The parameters with which a proxy narrows what its client may see.
+const extraLabel, extraFilters = "extra_label", "extra_filters[]"
+
+// RefuseScope fails if f has a parameter that narrows the client's scope. To ignore one would show series that a proxy means to hide.
+func (f *Form) RefuseScope() error {
+	for _, name := range []string{extraLabel, extraFilters, "extra_filters"} {
+		if f.values.Has(name) {
+			return badRequest("this endpoint cannot apply %s", name)
+		}
+	}
+	return nil
 }
 
 func (f *Form) refuse(matters func(unread string) bool) error {

@@ -12,11 +12,12 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/promql"
 )
 
 // registerConstants adds the endpoints that Grafana and promtool call, and whose answers never change.
-func registerConstants(mux *http.ServeMux, lookback time.Duration) {
+func registerConstants(mux *route.Mux, lookback time.Duration) {
 	flags := result.Flags{Lookback: model.Duration(cmp.Or(lookback, promql.DefaultLookback*time.Millisecond))}
 	// Grafana takes a server that lists "features" here for Mimir.
 	build := map[string]string{"application": "Sluice", "version": promql.Version, "goVersion": version.GoVersion}
@@ -35,7 +36,7 @@ func registerConstants(mux *http.ServeMux, lookback time.Duration) {
 			w.Header().Set("Content-Type", "application/json")
 			_, _ = w.Write(body) // fails only if the client is gone
 		}
-		mux.Handle("GET "+path, Enveloped(handler))
-		mux.Handle("POST "+path, Enveloped(handler))
+		mux.Handle("GET "+path, route.Read, Enveloped(handler))
+		mux.Handle("POST "+path, route.Read, Enveloped(handler))
 	}
 }

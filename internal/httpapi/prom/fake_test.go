@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"net/http"
 	"net/http/httptest"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/promtest"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -30,7 +30,7 @@ type fixture struct {
 	*server
 	t   testing.TB
 	url string
-	mux *http.ServeMux
+	mux *route.Mux
 
 	// Every query gets these records, and then ending.
 	records []stream.Record
@@ -56,7 +56,7 @@ func newFixture(t testing.TB) *fixture {
 
 // newIdleFixture is newFixture without a socket.
 func newIdleFixture(t testing.TB) *fixture {
-	f := &fixture{t: t, mux: http.NewServeMux(), ending: io.EOF, queries: context.Background()}
+	f := &fixture{t: t, mux: route.NewMux(), ending: io.EOF, queries: context.Background()}
 	cfg := Config{Topology: topology.Hold(new(topology.Topology)), Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
 	cfg.Outcomes = respond.NewOutcomes(cfg.Log, cfg.Metrics)
 	f.server = newServer(cfg, f.openScripted)

@@ -13,7 +13,7 @@ type Enveloped func(http.ResponseWriter, *http.Request)
 func (e Enveloped) ServeHTTP(w http.ResponseWriter, r *http.Request) { e(w, r) }
 
 // Refuse answers a request that is not let through to e.
-func (Enveloped) Refuse(w http.ResponseWriter, err *fault.Error) {
+func (Enveloped) Refuse(w http.ResponseWriter, _ *http.Request, err *fault.Error) {
 	respond.ErrorAs(w, err, outcomeOf(err, false))
 }
 

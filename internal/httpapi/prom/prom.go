@@ -5,7 +5,6 @@ package prom
 import (
 	"context"
 	"log/slog"
-	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -15,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/httpapi/results"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/httpapi/ticket"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -39,7 +39,7 @@ type Config struct {
 }
 
 // Register adds the endpoints to mux.
-func Register(mux *http.ServeMux, cfg Config) {
+func Register(mux *route.Mux, cfg Config) {
 	s := newServer(cfg, backend.EngineOpener(cfg.Engine))
 	s.delete, s.withTicket = cfg.Coordinator.Delete, cfg.Coordinator.WithTicket
 	s.register(mux)
@@ -67,18 +67,18 @@ func newServer(cfg Config, open backend.Opener) *server {
 	}
 }
 
-func (s *server) register(mux *http.ServeMux) {
-	mux.Handle("POST "+DeletePath, Enveloped(s.serveDelete))
-	mux.Handle("PUT "+DeletePath, Enveloped(s.serveDelete))
-	mux.HandleFunc("POST /api/v1/read", s.serveRead)
+func (s *server) register(mux *route.Mux) {
+	mux.Handle("POST "+DeletePath, route.Administer, Enveloped(s.serveDelete))
+	mux.Handle("PUT "+DeletePath, route.Administer, Enveloped(s.serveDelete))
+	mux.HandleFunc("POST /api/v1/read", route.Read, s.serveRead)
 	registerConstants(mux, s.topology.Snapshot().Lookback)
 	for _, method := range []string{"GET ", "POST "} {
-		mux.Handle(method+"/api/v1/query", Enveloped(s.query("query", false)))
-		mux.Handle(method+"/api/v1/query_range", Enveloped(s.query("query_range", true)))
-		mux.Handle(method+"/api/v1/status/tsdb", Enveloped(s.serveTSDBStatus))
-		mux.Handle(method+"/api/v1/series", Enveloped(s.listing("series", stream.Keys)))
-		mux.Handle(method+"/api/v1/labels", Enveloped(s.listing("labels", stream.LabelNames)))
-		mux.Handle(method+"/api/v1/label/{name}/values", Enveloped(s.listing("label_values", stream.LabelValues)))
+		mux.Handle(method+"/api/v1/query", route.Read, Enveloped(s.query("query", false)))
+		mux.Handle(method+"/api/v1/query_range", route.Read, Enveloped(s.query("query_range", true)))
+		mux.Handle(method+"/api/v1/status/tsdb", route.Read, Enveloped(s.serveTSDBStatus))
+		mux.Handle(method+"/api/v1/series", route.Read, Enveloped(s.listing("series", stream.Keys)))
+		mux.Handle(method+"/api/v1/labels", route.Read, Enveloped(s.listing("labels", stream.LabelNames)))
+		mux.Handle(method+"/api/v1/label/{name}/values", route.Read, Enveloped(s.listing("label_values", stream.LabelValues)))
 	}
 }
 

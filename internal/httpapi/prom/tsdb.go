@@ -33,7 +33,7 @@ func (s *server) serveTSDBStatus(w http.ResponseWriter, r *http.Request) {
 	stats, err := s.countSeries(w, r, memory, &overrides)
 	s.outcomes.Record(w, r, "tsdb_status", respond.PrometheusStatus(err), err)
 	if err != nil {
-		Enveloped(nil).Refuse(w, fault.From(err))
+		Enveloped(nil).Refuse(w, r, fault.From(err))
 		return
 	}
 	ending := outcomeOf(nil, false)

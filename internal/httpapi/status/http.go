@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 )
 
 // The routes of a query server.
@@ -36,15 +37,15 @@ type Cancelled struct {
 }
 
 // Register adds the page and its API to a query server's routes.
-func (s *Service) Register(mux *http.ServeMux) {
-	mux.HandleFunc("GET "+Path, s.serveStatus)
-	mux.HandleFunc("GET "+MapPath, s.serveMap)
-	mux.HandleFunc("GET "+result.LineagePath, s.serveLineage)
-	mux.HandleFunc("POST "+CancelPath, s.serveCancel)
-	mux.HandleFunc("GET "+AssetsPath+"{file}",
+func (s *Service) Register(mux *route.Mux) {
+	mux.HandleFunc("GET "+Path, route.Inspect, s.serveStatus)
+	mux.HandleFunc("GET "+MapPath, route.Inspect, s.serveMap)
+	mux.HandleFunc("GET "+result.LineagePath, route.Read, s.serveLineage)
+	mux.HandleFunc("POST "+CancelPath, route.Administer, s.serveCancel)
+	mux.HandleFunc("GET "+AssetsPath+"{file}", route.Public,
 		func(w http.ResponseWriter, r *http.Request) { servePage(w, r, r.PathValue("file")) })
-	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { servePage(w, r, "status.html") })
-	mux.Handle("GET /status", http.RedirectHandler("/", http.StatusFound))
+	mux.HandleFunc("GET /{$}", route.Public, func(w http.ResponseWriter, r *http.Request) { servePage(w, r, "status.html") })
+	mux.Handle("GET /status", route.Public, http.RedirectHandler("/", http.StatusFound))
 }
 
 // servePage serves the page's code, which holds no data: its script fetches that

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/browser"
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 )
 
 func TestPageInBrowser(t *testing.T) {
@@ -21,7 +22,7 @@ func TestPageInBrowser(t *testing.T) {
 	for _, shape := range [][]int{{4, 4, 2, 1}, {800, 400, 40, 1}} {
 		c := newFakeCluster(shape[0], shape[1:]...)
 		c.trouble()
-		mux := http.NewServeMux()
+		mux := route.NewMux()
 		c.services["root-0"].Register(mux)
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			token := r.Header.Get("Authorization")

@@ -10,6 +10,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"kestrelgrid.example/sluice/internal/dev/browser"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
@@ -59,7 +60,7 @@ func TestTheStatusShowsTheSites(t *testing.T) {
 }
 
 func TestThePageShowsTheSitesInABrowser(t *testing.T) {
-	tab, mux := browser.Open(t), http.NewServeMux()
+	tab, mux := browser.Open(t), route.NewMux()
 	newFakeCluster(1, 1).services["root-0"].Register(mux)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == Path {

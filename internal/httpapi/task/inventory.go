@@ -10,15 +10,16 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query"
 )
 
-func (s *server) registerInventory(mux *http.ServeMux) {
-	mux.HandleFunc("POST "+task.ShapePath, s.serveInventory(s.shape))
-	mux.HandleFunc("POST "+task.OccupiedPath, s.serveInventory(s.occupied))
-	mux.HandleFunc("POST "+task.TalliesPath, s.serveInventory(s.tallies))
+func (s *server) registerInventory(mux *route.Mux) {
+	mux.HandleFunc("POST "+task.ShapePath, route.Read, s.serveInventory(s.shape))
+	mux.HandleFunc("POST "+task.OccupiedPath, route.Read, s.serveInventory(s.occupied))
+	mux.HandleFunc("POST "+task.TalliesPath, route.Read, s.serveInventory(s.tallies))
 }
 
 func (s *server) serveInventory(answer func(context.Context, stream.Query, query.Client) (any, error)) http.HandlerFunc {

@@ -20,6 +20,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -69,19 +70,23 @@ type Config struct {
 }
 
 // Register adds the paths of format/task to mux, and answers other nodes' calls from now on.
-func Register(mux *http.ServeMux, config Config) {
+func Register(mux *route.Mux, config Config) {
 	s := newServer(config)
 	for method, handle := range s.calls {
 		config.Network.Handle(method, handle)
 	}
 	s.registerInventory(mux)
-	for _, path := range []string{task.WorkersPath, task.RestoreWorkersPath} {
-		mux.HandleFunc("POST "+path, s.serve(native.HeartbeatInterval, offerCall, func(r *http.Request, worker string, message []byte) ([]byte, error) {
+	for path, rule := range map[string]route.Rule{task.WorkersPath: route.Read, task.RestoreWorkersPath: route.Administer} {
+		mux.HandleFunc("POST "+path, rule, s.serve(native.HeartbeatInterval, offerCall, func(r *http.Request, worker string, message []byte) ([]byte, error) {
 			return s.findWorkers(r.Context(), worker, message)
 		}))
 	}
 	for path, method := range map[string]string{task.RunPath: runCall, task.RestorePath: restoreCall, task.PollPath: pollCall} {
-		mux.HandleFunc("POST "+path, s.serve(task.HeartbeatInterval, method, func(r *http.Request, worker string, message []byte) ([]byte, error) {
+		rule := route.Read
+		if method == restoreCall {
+			rule = route.Restore
+		}
+		mux.HandleFunc("POST "+path, rule, s.serve(task.HeartbeatInterval, method, func(r *http.Request, worker string, message []byte) ([]byte, error) {
 			ctx, to := r.Context(), s.Topology.Snapshot().Node(worker)
 			if to == nil || to.Role == topology.Storage {
 				return nil, fault.New(fault.Unavailable, "%s knows no query server %.100q", s.Self.Name, worker)

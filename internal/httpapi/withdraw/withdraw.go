@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -19,8 +20,8 @@ import (
 const maxBodyBytes = 1 << 10
 
 // Register adds the endpoint to mux.
-func Register(mux *http.ServeMux, coordinator *write.Coordinator) {
-	mux.Handle("POST "+writeproto.WithdrawPath, respond.OrError(func(w http.ResponseWriter, r *http.Request) error {
+func Register(mux *route.Mux, coordinator *write.Coordinator) {
+	mux.Handle("POST "+writeproto.WithdrawPath, route.Withdraw, respond.OrError(func(w http.ResponseWriter, r *http.Request) error {
 		if err := params.OfURL(r).RefuseUnread(); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"crypto/tls"
+	"encoding/base64"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -75,10 +76,14 @@ func TestTokens(t *testing.T) {
 		"":             nil,
 		"Bearer":       nil,
 		"Bearer wrong": nil,
-		"Basic " + read(t, dir, TokenFile(Admin)):   nil,
-		"Bearer " + read(t, dir, TokenFile(Reader)): {Read},
-		"bearer " + read(t, dir, TokenFile(Writer)): {Write},
-		"Bearer " + read(t, dir, TokenFile(Admin)):  {Read, Write, Inspect, Administer},
+		"Token wrong":  nil,
+		basic(read(t, dir, TokenFile(Admin)), ""):        nil,
+		basic("anyone", read(t, dir, TokenFile(Reader))): {Read},
+		"Token " + read(t, dir, TokenFile(Writer)):       {Write},
+		"Basic " + read(t, dir, TokenFile(Admin)):        nil,
+		"Bearer " + read(t, dir, TokenFile(Reader)):      {Read},
+		"bearer " + read(t, dir, TokenFile(Writer)):      {Write},
+		"Bearer " + read(t, dir, TokenFile(Admin)):       {Read, Write, Inspect, Administer},
 	} {
 		r := httptest.NewRequest(http.MethodPost, "https://127.0.0.1/", nil)
 		r.Header.Set("Authorization", header)
@@ -263,4 +268,8 @@ func FuzzParseGrants(f *testing.F) {
 			}
 		}
 	})
+}
+
+func basic(user, password string) string {
+	return "Basic " + base64.StdEncoding.EncodeToString([]byte(user+":"+password))
 }

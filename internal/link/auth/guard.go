@@ -92,10 +92,15 @@ func (a Access) tokens() string {
 }
 
 func (g *Guard) checkToken(r *http.Request, access Access) (*token.Account, error) {
-	secret, isSent := bearer(r)
+	secret, isSent := secretOf(r)
 	if !isSent {
 		return nil, refuse("this request needs %s, as \"Authorization: Bearer TOKEN\"; "+
 			"commands read it from SLUICE_TOKEN", access.tokens())
+	}
+	if _, _, isBasic := r.BasicAuth(); isBasic { // which a browser adds by itself, also to a foreign page's form
+		if err := g.crossOrigin.Check(r); err != nil {
+			return nil, refuse("%v", err)
+		}
 	}
 	return g.checkSecret(r.Context(), secret, access)
 }
@@ -127,9 +132,13 @@ func (g *Guard) identify(ctx context.Context, secret string) (*token.Account, er
 	}
 }
 
-func bearer(r *http.Request) (secret string, isSent bool) {
+// secretOf returns the token that r carries: after "Bearer", after InfluxDB's "Token", or as the password of Basic authentication.
+func secretOf(r *http.Request) (secret string, isSent bool) {
+	if _, password, isBasic := r.BasicAuth(); isBasic {
+		return strings.TrimSpace(password), true
+	}
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	return strings.TrimSpace(secret), strings.EqualFold(scheme, "Bearer")
+	return strings.TrimSpace(secret), strings.EqualFold(scheme, "Bearer") || strings.EqualFold(scheme, "Token")
 }
 
 // checkOrigin guards a node without tokens. Whoever reaches it may read and
@@ -191,7 +200,7 @@ func (g *Guard) isFromOwnNode(r *http.Request) bool {
 
 func (g *Guard) checkOperator(r *http.Request) error {
 	proof := r.Header.Get(operator.Header)
-	if sent, isSent := bearer(r); proof == "" && isSent {
+	if sent, isSent := secretOf(r); proof == "" && isSent {
 		proof = sent
 	}
 	switch {

@@ -20,7 +20,7 @@ const checkEvery, bodyPause = time.Second, 10 * time.Millisecond
 func (g *Guard) Watch(w http.ResponseWriter, r *http.Request, access Access) (allowed context.Context, body io.ReadCloser, stop func()) {
 	valid, stopValid := token.SenderOf(r.Context()).UntilRevoked(r.Context())
 	allowed, refuse := context.WithCancelCause(valid)
-	secret, _ := bearer(r)
+	secret, _ := secretOf(r)
 	check := func() {
 		if _, err := g.checkSecret(allowed, secret, access); err != nil {
 			refuse(err)

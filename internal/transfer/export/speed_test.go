@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/apitest"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	endpoints "kestrelgrid.example/sluice/internal/httpapi/export"
+	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -65,7 +66,7 @@ func serveReplay(b *testing.B) (url string, samples int) {
 		last.Bytes, samples = append(last.Bytes, record...), samples+record.Summary().Count
 	}
 
-	mux := http.NewServeMux()
+	mux := route.NewMux()
 	config := endpoints.Config{Topology: topology.Hold(&topology.Topology{Shards: 1}), Ledger: flow.NewLedger(1 << 30), Log: slog.New(slog.DiscardHandler)}
 	apitest.RegisterLineage(mux)
 	endpoints.RegisterOpener(mux, config, func(ctx context.Context, _ stream.Query, _ query.Client) (backend.Source, error) {

@@ -1,0 +1,77 @@
+// Package route pairs each HTTP endpoint with the right that it demands.
+//
+// A handler cannot be added without a [Rule], so no endpoint is open to a token by accident:
+//
+//	mux.HandleFunc("GET /api/v1/query", route.Read, s.serveQuery)
+//
+// The Mux only records the rules. Package node looks up a request's rule, and enforces it before the handler runs.
+// The look-up goes by the pattern that matches, not by the URL, so no spelling of a path reaches a handler on easier terms.
+package route
+
+import (
+	"net/http"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/httpapi/gate"
+	"kestrelgrid.example/sluice/internal/link/auth"
+)
+
+// A Rule says who may call an endpoint, and how the gate treats its connections. The zero Rule is Administer.
+type Rule struct {
+	Access auth.Access
+	Kind   gate.Kind
+}
+
+// The rules of the endpoints. Package auth describes each kind of access.
+var (
+	Public     = Rule{Access: auth.Public, Kind: gate.Brief}
+	Link       = Rule{Access: auth.Peer, Kind: gate.Link}
+	Read       = Rule{Access: auth.Read, Kind: gate.Read}
+	Write      = Rule{Access: auth.Write, Kind: gate.Write}
+	Withdraw   = Rule{Access: auth.Withdraw, Kind: gate.Brief}
+	Correct    = Rule{Access: auth.Correct, Kind: gate.Write}
+	Inspect    = Rule{Access: auth.Inspect, Kind: gate.Brief}
+	Administer = Rule{Access: auth.Administer, Kind: gate.Brief}
+	// Restore is Administer for a request that may last for hours.
+	Restore = Rule{Access: auth.Administer, Kind: gate.Read}
+)
+
+// MayChange reports whether the endpoint may change data or the cluster.
+func (r Rule) MayChange() bool { return r.Access == auth.Administer || r.Kind == gate.Write }
+
+// A Refuser is a handler whose protocol has its own form for errors. It also answers the requests that are kept from it.
+type Refuser interface {
+	http.Handler
+	Refuse(http.ResponseWriter, *http.Request, *fault.Error)
+}
+
+// A Mux is an http.ServeMux that knows the rule of each pattern. All patterns are added before it serves.
+type Mux struct {
+	mux   http.ServeMux
+	rules map[string]Rule
+}
+
+// NewMux returns a Mux without endpoints.
+func NewMux() *Mux {
+	return &Mux{rules: map[string]Rule{"": Public}} // a request without a pattern gets 404 or 405
+}
+
+// Handle adds an endpoint.
+func (m *Mux) Handle(pattern string, rule Rule, handler http.Handler) {
+	m.mux.Handle(pattern, handler)
+	m.rules[pattern] = rule
+}
+
+// HandleFunc is Handle for a function.
+func (m *Mux) HandleFunc(pattern string, rule Rule, handler http.HandlerFunc) {
+	m.Handle(pattern, rule, handler)
+}
+
+// Find returns the handler that will serve r, and its rule.
+func (m *Mux) Find(r *http.Request) (http.Handler, Rule) {
+	handler, pattern := m.mux.Handler(r)
+	return handler, m.rules[pattern]
+}
+
+// ServeHTTP passes r to its handler, without a check.
+func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) { m.mux.ServeHTTP(w, r) }
