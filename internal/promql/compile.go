@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/promql/aggregate"
 )
 
 // A compiler turns a parsed expression into a Plan. It goes on after an error, and keeps the first.
@@ -147,7 +148,7 @@ const maxScalarSteps = 24_000
 
 // scalarOf returns a scalar whose values the root computes before anything else.
 func (c *compiler) scalarOf(v vector) *scalar {
-	s, single := constant(v.grid, math.NaN()), v.reduce(grouping{}, only)
+	s, single := constant(v.grid, math.NaN()), v.reduce(grouping{}, aggregate.Only)
 	c.scalarSteps += v.grid.Steps
 	if c.scalarSteps > maxScalarSteps {
 		c.fail("the calls of scalar() have more than %d steps in all; use a longer step", maxScalarSteps)
@@ -382,8 +383,8 @@ func (c *compiler) aggregate(e *parser.AggregateExpr, g grid) vector {
 		open := func(ev *evaluation, _ span) columns { return best(ev.Env, r, v.members(ev, groups, r, span{})) }
 		return vector{grid: g, open: open, nameless: v.nameless, agreement: v.agreementOfGroups()}
 	}
-	r := reducer(e.Op.String())
-	if !r.isKnown() {
+	r := aggregate.Reducer(e.Op.String())
+	if !r.IsKnown() {
 		c.fail("the aggregation %s is not supported", r)
 	}
 	return v.reduce(groups, r)

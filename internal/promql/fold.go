@@ -5,20 +5,21 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql/aggregate"
 )
 
 // A cell is all the records of one key and block so far. The first is decoded only when
 // a second comes, so a series that has its labels to itself passes through as bytes.
 type cell struct {
 	record  stream.Record
-	partial partial
+	partial aggregate.Partial
 }
 
-func (c *cell) isDecoded() bool { return len(c.partial.columns) > 0 }
+func (c *cell) isDecoded() bool { return !c.partial.IsEmpty() }
 
 func (c *cell) reset(steps int) {
 	c.record = c.record[:0]
-	c.partial.reset(steps)
+	c.partial.Reset(steps)
 }
 
 func (c *cell) add(codec *codec, record stream.Record) error {
@@ -97,7 +98,7 @@ func (f *cellFolder) run(in records, flush func() error, send func(stream.Record
 		if err := f.cell.add(&f.codec, record); err != nil {
 			return err
 		}
-		excess := max(0, f.cell.partial.bytes()-freeStepBytes*f.codec.grid.blockLen(0)) + keyCopies*max(0, len(f.key)-freeKeyBytes)
+		excess := max(0, f.cell.partial.Bytes()-freeStepBytes*f.codec.grid.blockLen(0)) + keyCopies*max(0, len(f.key)-freeKeyBytes)
 		return memory.resize(max(memory.bytes, int64(excess)))
 	})
 	if err != nil {
@@ -134,10 +135,10 @@ func finish(env *Env, l *layout, in records) columns {
 			if !l.Members {
 				c.key = groupOf(f.key)
 			}
-			if l.Reducer == unique && !f.cell.isDecoded() {
+			if l.Reducer == aggregate.Unique && !f.cell.isDecoded() {
 				c.values, err = f.codec.readColumn(f.cell.record)
 			} else if err = f.cell.decode(&f.codec); err == nil {
-				finished = f.cell.partial.finish(l.Reducer, finished)
+				finished = f.cell.partial.Finish(l.Reducer, finished)
 				c.values = finished
 			}
 			if err != nil {

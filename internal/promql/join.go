@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/promql/aggregate"
 )
 
 // A join is an operator between two vectors. Both come sorted by their matching labels,
@@ -304,22 +305,22 @@ func joinNeighbours(in columns) columns {
 	return func(emit func(column) error) error {
 		var key series.Key
 		var first int
-		var held partial
+		var held aggregate.Partial
 		flush := func() error {
-			if len(held.columns) == 0 {
+			if held.IsEmpty() {
 				return nil
 			}
-			return emit(column{key, first, held.find(quantityValue, 0)})
+			return emit(column{key, first, held.Values()})
 		}
 		err := in(func(c column) error {
-			if len(held.columns) == 0 || c.first != first || !bytes.Equal(c.key, key) {
+			if held.IsEmpty() || c.first != first || !bytes.Equal(c.key, key) {
 				if err := flush(); err != nil {
 					return err
 				}
 				key, first = append(key[:0], c.key...), c.first
-				held.reset(len(c.values))
+				held.Reset(len(c.values))
 			}
-			return held.add(unique, c.values)
+			return held.Add(aggregate.Unique, c.values)
 		})
 		if err != nil {
 			return err

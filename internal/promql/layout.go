@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/promql/aggregate"
 )
 
 // A layout says how a stream of columns is grouped, sorted and combined.
@@ -17,7 +18,7 @@ import (
 type layout struct {
 	Grid     grid
 	Grouping grouping
-	Reducer  reducer `json:",omitempty"`
+	Reducer  aggregate.Reducer `json:",omitempty"`
 	// Members keeps the series of a group apart, for an operator that needs each of them.
 	// A record's key is then its position, and otherwise its group's key.
 	Members bool `json:",omitempty"`

@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql/aggregate"
 )
 
 // eachGroup walks columns whose keys are positions. It calls add with each member
@@ -44,22 +45,24 @@ func combineMembers(env *Env, l *layout, s span, members columns) records {
 		}
 		memory := env.hold("one group's sums")
 		defer memory.release()
-		var sums partial
+		var sums aggregate.Partial
 		add := func(c column) error {
 			if isBlank(c.values) {
 				return nil
 			}
-			sums.steps = len(c.values)
-			if err := sums.add(l.Reducer, c.values); err != nil {
+			if sums.IsEmpty() {
+				sums.Reset(len(c.values))
+			}
+			if err := sums.Add(l.Reducer, c.values); err != nil {
 				return err
 			}
-			return memory.resize(max(memory.bytes, int64(sums.bytes())))
+			return memory.resize(max(memory.bytes, int64(sums.Bytes())))
 		}
 		return eachGroup(members, add, func(group series.Key, first int) error {
-			if len(sums.columns) == 0 {
+			if sums.IsEmpty() {
 				return nil
 			}
-			defer sums.reset(0)
+			defer sums.Reset(0)
 			return codec.writePartial(resultKey(group), first, &sums, send)
 		})
 	}

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql/aggregate"
 )
 
 // A scan opens a stream of columns from its beginning. It may leave out what lies outside the table's bounds.
@@ -92,7 +93,7 @@ const (
 )
 
 func entrySize(position int, c *cell) int64 {
-	return int64(entryBytes + position + cap(c.record) + c.partial.bytes())
+	return int64(entryBytes + position + cap(c.record) + c.partial.Bytes())
 }
 
 func (t *table) fill(input scan) error {
@@ -145,18 +146,19 @@ func (t *table) add(c column) error {
 	}
 	entry := t.cells[string(position)]
 	if entry == nil {
-		entry = &cell{partial: partial{steps: len(c.values)}}
+		entry = new(cell)
+		entry.reset(len(c.values))
 		t.cells[string(position)] = entry
 	} else {
 		t.bytes -= entrySize(len(position), entry)
 	}
 	var err error
-	if t.layout.Reducer == unique {
+	if t.layout.Reducer == aggregate.Unique {
 		// Most series keep their labels to themselves, and a record is the smallest form.
 		add := func(record stream.Record) error { return entry.add(&t.codec, record) }
 		err = t.codec.writeColumn(t.layout.recordKey(position), c.first, c.values, add)
 	} else {
-		err = entry.partial.add(t.layout.Reducer, c.values)
+		err = entry.partial.Add(t.layout.Reducer, c.values)
 	}
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql/aggregate"
 )
 
 // The fixed share of memory of a stream with a stage, which its server reserves.
@@ -182,7 +183,7 @@ func spanOf(req stream.Request) span { return span{req.After.Clone(), req.Throug
 // keepsLabels reports whether the records have the keys of the stored series.
 func (s *stage) keepsLabels() bool {
 	l := &s.Layout
-	return len(s.Relabels) == 0 && l.Grouping.equal(allLabels) && l.Reducer == unique && !l.Members
+	return len(s.Relabels) == 0 && l.Grouping.equal(allLabels) && l.Reducer == aggregate.Unique && !l.Members
 }
 
 // onlyDropsName reports whether all the series have one name, and are sorted by the rest of their labels.
@@ -190,7 +191,7 @@ func (s *stage) onlyDropsName() bool {
 	l := &s.Layout
 	changesMore := slices.ContainsFunc(s.Relabels, func(r *relabel) bool { return !r.dropsName() })
 	dropsName := l.Grouping.equal(withoutName) || l.Grouping.equal(allLabels) && len(s.Relabels) > 0
-	return s.Name != "" && dropsName && !changesMore && l.Reducer == unique && l.Rank == nil
+	return s.Name != "" && dropsName && !changesMore && l.Reducer == aggregate.Unique && l.Rank == nil
 }
 
 // named returns the key of the stored series that has these labels after its name.

@@ -68,7 +68,7 @@ func (r *runningTotal) takePeak(values []float64, peak float64, isBetter bool) {
 	if len(values) == 0 || !isBetter && !math.IsNaN(r.value) {
 		return
 	}
-	if r.value = peak; peak != 0 && isFinite(peak) {
+	if r.value = peak; peak != 0 && loops.IsFinite(peak) {
 		return
 	}
 	if i := slices.Index(values, peak); i >= 0 {
@@ -86,7 +86,7 @@ func (r *runningTotal) addTerms(values []float64) {
 		sum, lost = loops.TwoSum(sum, v)
 		compensation += lost
 	}
-	if !r.overflowed && isFinite(sum) && isFinite(compensation) {
+	if !r.overflowed && loops.IsFinite(sum) && loops.IsFinite(compensation) {
 		r.value, r.compensation, r.count = sum, compensation, r.count+float64(len(values))
 		return
 	}
@@ -138,7 +138,7 @@ func (r *runningTotal) sumKernel() kernel {
 			}
 			loops.SumSideBySide(&sums, run.Values, starts, n)
 			for i, rest := range starts[:count] {
-				if sum, lost := sums.Rounded[i], sums.Lost[i]; n > 0 && isFinite(math.Abs(sum)+math.Abs(lost)) {
+				if sum, lost := sums.Rounded[i], sums.Lost[i]; n > 0 && loops.IsFinite(math.Abs(sum)+math.Abs(lost)) {
 					if rest += n; rest == int(ranges[i].hi) {
 						out[i] = r.op.ofSum(sum, lost, float64(n))
 						continue

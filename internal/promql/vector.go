@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql/aggregate"
 )
 
 // A vector is a compiled expression whose result is series. As long as each of them
@@ -151,7 +152,7 @@ func (v vector) regrouped(ev *evaluation, l *layout, s span) records {
 }
 
 func (v vector) isInOrder(l *layout) bool {
-	return v.sorted && l.Reducer == unique &&
+	return v.sorted && l.Reducer == aggregate.Unique &&
 		(l.Grouping.equal(allLabels) || v.nameless && l.Grouping.equal(withoutName))
 }
 
@@ -178,14 +179,14 @@ func (v vector) read(ev *evaluation, l *layout, s span) records {
 }
 
 // reduce combines the series of each group.
-func (v vector) reduce(g grouping, r reducer) vector {
-	if r != unique {
+func (v vector) reduce(g grouping, r aggregate.Reducer) vector {
+	if r != aggregate.Unique {
 		v = v.distinct()
 	}
 	l := &layout{Grid: v.grid, Grouping: g, Reducer: r}
 	result := v.ofGroups(g)
 	result.open = func(ev *evaluation, s span) columns { return finish(ev.Env, l, v.regrouped(ev, l, s)) }
-	if r != unique {
+	if r != aggregate.Unique {
 		result.pieces = func(ev *evaluation, s span) records {
 			return finishGroups(ev.Env, l, s, v.regrouped(ev, l, s))
 		}
@@ -203,7 +204,7 @@ func (v vector) sort() vector {
 	if v.sorted {
 		return v
 	}
-	return v.reduce(allLabels, unique)
+	return v.reduce(allLabels, aggregate.Unique)
 }
 
 // members returns v's columns sorted by group, with their positions as keys. It takes a span of members.

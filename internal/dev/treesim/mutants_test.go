@@ -119,13 +119,12 @@ var mutations = map[string]mutation{
 		here, "TestSchedules", "names overrides"},
 	"a parked source's record is kept": {"link/feed/pump.go", "record = append(held.Bytes, record...)", "",
 		"storage", "TestAParkedScanGoesOnWhereItStopped", "got series"},
-	"a cell is cut by column, not by time": {"promql/codec.go", "seen[column.quantity] = true",
-		`seen[column.quantity] = true
-		if len(c.body) > 0 && len(p.columns) > 1 {
-			s := chunk.Summary{Count: to - from, MinTime: c.grid.Time(first + from), MaxTime: c.grid.Time(first + to - 1)}
-			if err := send(stream.AppendCell(nil, key, s, c.body)); err != nil { return err }
-			c.body = c.body[:0]
-		}`, here, "TestAggregateSchedules", "out of order"},
+	"a cell is cut by column, not by time": {"promql/codec.go", "c.record = stream.AppendCell(c.record[:0], key, summary, c.body)",
+		`if column := 1 + 8*(to-from); len(c.body) > column {
+			if err := send(stream.AppendCell(nil, key, summary, c.body[:column])); err != nil { return err }
+			c.body = c.body[column:]
+		}
+		c.record = stream.AppendCell(c.record[:0], key, summary, c.body)`, here, "TestAggregateSchedules", "out of order"},
 	"a fold sends a cell before every input is past it": {"promql/fold.go",
 		"if first != f.first || !bytes.Equal(record.Key(), f.key) {", "if true {", here, "TestAggregateSchedules", "out of order"},
 	"a spare leaves out the rest of the cursor's block": {"promql/layout.go",

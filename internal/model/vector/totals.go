@@ -18,6 +18,9 @@ func extremes(values []float64) (low, high float64) {
 	return low + 0, high + 0
 }
 
+// IsFinite reports whether v is neither an infinity nor a NaN.
+func IsFinite(v float64) bool { return math.Abs(v) <= math.MaxFloat64 }
+
 // TwoSum returns the rounded sum, and exactly what the rounding dropped.
 func TwoSum(a, b float64) (sum, lost float64) {
 	sum = a + b

@@ -1,4 +1,4 @@
-package promql
+package aggregate
 
 import (
 	"math"
@@ -22,10 +22,8 @@ const (
 	exactBits = 4600
 )
 
-func isFinite(v float64) bool { return math.Abs(v) <= math.MaxFloat64 }
-
 // addTerms adds each of terms to the sum of its step, from the step offset on.
-func (p *partial) addTerms(offset int, terms []float64) {
+func (p *Partial) addTerms(offset int, terms []float64) {
 	isFirst := p.find(quantitySum, 0) == nil
 	high := p.column(quantitySum, 0)[offset:][:len(terms)]
 	if isFirst {
@@ -50,7 +48,7 @@ func (p *partial) addTerms(offset int, terms []float64) {
 }
 
 // lowSums returns the second column of the sums. It starts as zeros, so that the loop above can add to it.
-func (p *partial) lowSums() []float64 {
+func (p *Partial) lowSums() []float64 {
 	low := p.find(quantitySum, 1)
 	if low == nil {
 		low = p.column(quantitySum, 1)
@@ -59,10 +57,10 @@ func (p *partial) lowSums() []float64 {
 	return low
 }
 
-func (p *partial) addTerm(step int, x float64) {
+func (p *Partial) addTerm(step int, x float64) {
 	switch {
 	case isAbsent(x):
-	case !isFinite(x):
+	case !loops.IsFinite(x):
 		held := p.column(quantityNonFinite, 0)
 		held[step] = orZero(held[step]) + x
 	case math.Abs(x) >= hugeTerm:
@@ -73,18 +71,18 @@ func (p *partial) addTerm(step int, x float64) {
 }
 
 // cascade adds x to as many of a quantity's columns as it takes to lose nothing.
-func (p *partial) cascade(q quantity, step int, x float64) {
+func (p *Partial) cascade(q quantity, step int, x float64) {
 	for level := 0; level == 0 || x != 0; level++ {
 		held := p.column(q, level)
 		held[step], x = loops.TwoSum(orZero(held[step]), x)
 	}
 }
 
-func (p *partial) addSquares(terms []float64) {
+func (p *Partial) addSquares(terms []float64) {
 	for step, x := range terms {
 		q := quantitySquares
 		switch size := math.Abs(x); {
-		case !isFinite(x) || x == 0:
+		case !loops.IsFinite(x) || x == 0:
 			continue
 		case size > hugeRoot:
 			q, x = quantityHugeSquares, math.Ldexp(x, -rootScale)
@@ -98,7 +96,7 @@ func (p *partial) addSquares(terms []float64) {
 }
 
 // roundSums sets dst to the float nearest to each step's sum.
-func (p *partial) roundSums(dst []float64) {
+func (p *Partial) roundSums(dst []float64) {
 	high, low := p.find(quantitySum, 0), p.find(quantitySum, 1)
 	for i, h := range high {
 		switch {
@@ -131,7 +129,7 @@ func (p *partial) roundSums(dst []float64) {
 }
 
 // exact returns the sum of a step's finite terms, and that of their squares.
-func (p *partial) exact(step int) (sum, squares *big.Float) {
+func (p *Partial) exact(step int) (sum, squares *big.Float) {
 	sum, squares = new(big.Float).SetPrec(exactBits), new(big.Float).SetPrec(exactBits)
 	var term big.Float
 	for _, c := range p.columns {
@@ -156,14 +154,14 @@ func (p *partial) exact(step int) (sum, squares *big.Float) {
 	return sum, squares
 }
 
-func (p *partial) hasNonFinite(step int) bool {
+func (p *Partial) hasNonFinite(step int) bool {
 	held := p.find(quantityNonFinite, 0)
 	return held != nil && !isAbsent(held[step])
 }
 
 // mean returns the average of a step, given its rounded sum.
-func (p *partial) mean(step int, count, rounded float64) float64 {
-	if isFinite(rounded) || p.hasNonFinite(step) {
+func (p *Partial) mean(step int, count, rounded float64) float64 {
+	if loops.IsFinite(rounded) || p.hasNonFinite(step) {
 		return rounded / count
 	}
 	sum, _ := p.exact(step)
@@ -171,7 +169,7 @@ func (p *partial) mean(step int, count, rounded float64) float64 {
 }
 
 // variance is (n Σx² - (Σx)²) / n². That form is unstable in floats, but not in exact numbers.
-func (p *partial) variance(step int, count float64) float64 {
+func (p *Partial) variance(step int, count float64) float64 {
 	if p.hasNonFinite(step) {
 		return math.NaN()
 	}

@@ -1,4 +1,4 @@
-package promql
+package aggregate
 
 import (
 	"fmt"
@@ -7,27 +7,28 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
-// A reducer says how the series of one group combine. It is an aggregation's name, or one of those below.
-type reducer string
+// A Reducer says how the series of one group combine. It is an aggregation's name, or one of those below.
+type Reducer string
 
 const (
-	// unique allows one point at each step. It is for series that came to have the same labels.
-	unique reducer = ""
-	// only is scalar(): the value of the one series, and NaN if there are several.
-	only reducer = "scalar"
+	// Unique allows one point at each step. It is for series that came to have the same labels.
+	Unique Reducer = ""
+	// Only is scalar(): the value of the one series, and NaN if there are several.
+	Only Reducer = "scalar"
 )
 
-func (r reducer) isKnown() bool {
+// IsKnown reports whether this release has r.
+func (r Reducer) IsKnown() bool {
 	switch r {
-	case unique, only, "min", "max", "sum", "avg", "count", "group", "stddev", "stdvar":
+	case Unique, Only, "min", "max", "sum", "avg", "count", "group", "stddev", "stdvar":
 		return true
 	}
 	return false
 }
 
 // UnmarshalText refuses the reducers of later releases.
-func (r *reducer) UnmarshalText(text []byte) error {
-	if *r = reducer(text); !r.isKnown() {
+func (r *Reducer) UnmarshalText(text []byte) error {
+	if *r = Reducer(text); !r.IsKnown() {
 		return fmt.Errorf("unknown aggregation %.64q", text)
 	}
 	return nil
@@ -52,9 +53,8 @@ const (
 	quantities
 )
 
-// A partial is what is known of one group at one block of steps. Partials
-// combine in any order, and always give the same result.
-type partial struct {
+// A Partial is what is known of one group at one block of steps. Reset gives it its steps.
+type Partial struct {
 	steps   int
 	columns []partialColumn
 }
@@ -64,13 +64,23 @@ type partialColumn struct {
 	values   []float64
 }
 
-// reset empties p, and keeps its memory.
-func (p *partial) reset(steps int) { p.steps, p.columns = steps, p.columns[:0] }
+// Reset empties p for a block of so many steps, and keeps its memory.
+func (p *Partial) Reset(steps int) { p.steps, p.columns = steps, p.columns[:0] }
 
-func (p *partial) bytes() int { return cap(p.columns)*32 + len(p.columns)*(p.steps*9+8) }
+// Steps returns the length of p's block.
+func (p *Partial) Steps() int { return p.steps }
+
+// IsEmpty reports whether nothing has been added since Reset.
+func (p *Partial) IsEmpty() bool { return len(p.columns) == 0 }
+
+// Values returns the points that Unique has gathered, or nil if p is of another reducer.
+func (p *Partial) Values() []float64 { return p.find(quantityValue, 0) }
+
+// Bytes returns the memory that p holds.
+func (p *Partial) Bytes() int { return cap(p.columns)*32 + len(p.columns)*(p.steps*9+8) }
 
 // find returns the level-th column of a quantity, or nil.
-func (p *partial) find(q quantity, level int) []float64 {
+func (p *Partial) find(q quantity, level int) []float64 {
 	for _, c := range p.columns {
 		if c.quantity != q {
 			continue
@@ -84,7 +94,7 @@ func (p *partial) find(q quantity, level int) []float64 {
 }
 
 // column is find, but adds the column if it is missing.
-func (p *partial) column(q quantity, level int) []float64 {
+func (p *Partial) column(q quantity, level int) []float64 {
 	if values := p.find(q, level); values != nil {
 		return values
 	}
@@ -99,10 +109,10 @@ func (p *partial) column(q quantity, level int) []float64 {
 	return c.values
 }
 
-// add adds one series of the group.
-func (p *partial) add(r reducer, values []float64) error {
+// Add adds one series of the group. It fails only for Unique.
+func (p *Partial) Add(r Reducer, values []float64) error {
 	switch r {
-	case unique:
+	case Unique:
 		return p.merge(quantityValue, 0, values)
 	case "min":
 		return p.merge(quantityMin, 0, values)
@@ -118,7 +128,7 @@ func (p *partial) add(r reducer, values []float64) error {
 		}
 	}
 	switch r {
-	case only:
+	case Only:
 		return p.merge(quantityMax, 0, values)
 	case "stddev", "stdvar":
 		p.addSquares(values)
@@ -139,7 +149,7 @@ func orZero(v float64) float64 {
 var errDuplicate = fault.New(fault.BadRequest, "vector cannot contain metrics with the same labelset")
 
 // merge adds a column of another partial, which begins at the step offset of the block.
-func (p *partial) merge(q quantity, offset int, values []float64) error {
+func (p *Partial) merge(q quantity, offset int, values []float64) error {
 	switch q {
 	case quantitySum:
 		p.addTerms(offset, values)
@@ -174,11 +184,11 @@ func (p *partial) merge(q quantity, offset int, values []float64) error {
 	return nil
 }
 
-// finish returns the group's values, in the memory of dst.
-func (p *partial) finish(r reducer, dst []float64) []float64 {
+// Finish returns the group's values, in the memory of dst.
+func (p *Partial) Finish(r Reducer, dst []float64) []float64 {
 	dst = blank(dst, p.steps)
 	switch r {
-	case unique:
+	case Unique:
 		copy(dst, p.find(quantityValue, 0))
 	case "min":
 		copy(dst, p.find(quantityMin, 0))
@@ -198,14 +208,14 @@ func (p *partial) finish(r reducer, dst []float64) []float64 {
 	}
 	// Which of several NaNs comes out would depend on their order.
 	for i, v := range dst {
-		if math.IsNaN(v) && !isAbsent(v) && r != unique {
+		if math.IsNaN(v) && !isAbsent(v) && r != Unique {
 			dst[i] = math.NaN()
 		}
 	}
 	return dst
 }
 
-func (p *partial) finishStep(r reducer, step int, count, sum float64) float64 {
+func (p *Partial) finishStep(r Reducer, step int, count, sum float64) float64 {
 	switch {
 	case r == "count":
 		return count
