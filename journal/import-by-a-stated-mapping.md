@@ -85,7 +85,7 @@ Speed was measured on four cores of a busy machine, in turn with 94bc2de8, three
 A status under `site` becomes a site, and an id with changing decimals under an unknown name becomes a reading. Without `--replace`, `F1` is another series than `f1`. A wrong `--tz` in a correction can overwrite the wrong hours.
 
 An export of computed values is known by its manifest, or by [a mark in its own bytes](../docs/formats.md#computed-values). The mark is not in NDJSON's trailer, because users compare that line with the one that `sluice reference` prints. On each line it also outlasts `grep` and `head`.
-Exports of earlier releases have no mark, and without a manifest pass for raw samples. Only a mark on raw exports too could tell them apart. That would change every raw NDJSON line, and refuse each raw pipe from a server that is not yet upgraded, so it was not built. A table that pandas or a spreadsheet has made from an export is believed too.
+Exports of earlier releases have no mark, and are now [compared with the cluster](what-a-header-leaves-out.md#exports-without-a-mark). A mark on raw exports too would tell them apart. That would change every raw NDJSON line, and refuse each raw pipe from a server that is not yet upgraded, so it was not built. A table that pandas or a spreadsheet has made from an export is believed too.
 
 An independent tester (a model) then found [more cases of four kinds](bugs/imports-stated-mapping-had-gaps.md). Most were spellings and omissions, to which the rule had not yet been applied. The counts above are from before those fixes, which moved a few more tables to a printed command.
 

@@ -25,7 +25,7 @@ const newSeriesFlag = "--new-series"
 //
 //   - the cluster has another value for a sample, and Replace is not set;
 //   - Replace is set, and a series has no saved sample at any of its times, as when a correction spells a label otherwise;
-//   - a table's title was left out, and its samples would join a series that the cluster already has.
+//   - a table's series lack its title or some of its header, and its samples would join a series that the cluster already has.
 type comparison struct {
 	*importJob
 	resolver  *resolver
@@ -52,7 +52,7 @@ func (j *importJob) checkAgainstCluster(ctx context.Context) error {
 	if j.tables.count == 0 {
 		return nil
 	}
-	if err := j.checkSpellings(ctx); err != nil || j.Replace && j.NewSeries && j.tables.titled == 0 {
+	if err := j.checkSpellings(ctx); err != nil || j.Replace && j.NewSeries && j.barredTable() == nil {
 		return err
 	}
 	c := &comparison{importJob: j}
@@ -72,6 +72,20 @@ func (j *importJob) checkAgainstCluster(ctx context.Context) error {
 	return err
 }
 
+// barredTable returns the first table that must not change a saved series, or nil.
+func (j *importJob) barredTable() *origin {
+	for i := range j.origins {
+		if j.mayNotChange(&j.origins[i]) {
+			return &j.origins[i]
+		}
+	}
+	return nil
+}
+
+func (j *importJob) mayNotChange(table *origin) bool {
+	return table.barsJoining() || table != nil && j.Replace && table.lostName.BarsReplacing
+}
+
 // isUnreadable reports whether a read has failed at a sample that no retry would get.
 func isUnreadable(err error) bool {
 	return slices.Contains([]fault.Reason{fault.Contested, fault.ArchiveUnreadable}, fault.ReasonOf(err))
@@ -79,8 +93,8 @@ func isUnreadable(err error) bool {
 
 // checkUnseen is for a cluster that cannot be read. The cluster refuses conflicts itself, but makes none of the other checks.
 func (j *importJob) checkUnseen(cause string) error {
-	if at := slices.IndexFunc(j.origins, func(file origin) bool { return file.title != "" }); at >= 0 {
-		return askAboutTitle(&j.origins[at], cause+" to find out whether the cluster has their series", len(j.inputs) == 1, j.Replace)
+	if file := j.barredTable(); file != nil {
+		return j.askAboutJoin(file, cause+" to find out whether the cluster has their series")
 	}
 	if j.Replace && !j.NewSeries {
 		return &mapping.Question{
@@ -126,7 +140,7 @@ func (c *comparison) compare(ctx context.Context, hasEnded bool) error {
 			}
 		}
 	}
-	return c.checkTitles(ctx, whole)
+	return c.checkJoins(ctx, whole)
 }
 
 func (c *comparison) compareSamples(ctx context.Context) error {
@@ -159,8 +173,8 @@ func (c *comparison) match(s *comparedSeries, saved chunk.Samples) error {
 		s.found++
 		switch {
 		case series.Bits(saved.Values[i]) == series.Bits(s.samples.Values[at]):
-		case s.table != nil && s.table.title != "":
-			return c.askAboutJoin(s)
+		case c.mayNotChange(s.table):
+			return c.askAboutSaved(s)
 		case !c.Replace:
 			return fmt.Errorf("%v has %v at %s, but another value is already saved, %v; check --tz and the other flags. "+
 				"Where the cluster has another value, --replace overwrites it", s.key, s.samples.Values[at], result.FormatTime(t), saved.Values[i])
@@ -169,12 +183,12 @@ func (c *comparison) match(s *comparedSeries, saved chunk.Samples) error {
 	return nil
 }
 
-// checkTitles looks for the series of titled tables that the cluster has at any time, unless it has all their samples.
-func (c *comparison) checkTitles(ctx context.Context, some []*comparedSeries) error {
+// checkJoins looks for the series that may not join saved ones, at any time, unless the cluster has all their samples.
+func (c *comparison) checkJoins(ctx context.Context, some []*comparedSeries) error {
 	var selected selection
 	unsaved := make(map[string]*comparedSeries)
 	for _, s := range some {
-		if s.table != nil && s.table.title != "" && s.found < s.total {
+		if s.table.barsJoining() && s.found < s.total {
 			unsaved[string(s.key)] = s
 			selected.add(s.key)
 		}
@@ -185,14 +199,14 @@ func (c *comparison) checkTitles(ctx context.Context, some []*comparedSeries) er
 	query := fetch.Query{Written: true, Match: selected.selectors(), Start: series.MinTime, End: series.MaxTime}
 	return c.listSaved(ctx, query, func(key series.Key) error {
 		if s := unsaved[string(key)]; s != nil {
-			return c.askAboutJoin(s)
+			return c.askAboutSaved(s)
 		}
 		return nil
 	})
 }
 
-func (c *comparison) askAboutJoin(s *comparedSeries) error {
-	return askAboutTitle(s.table, fmt.Sprintf("the cluster has other readings in %.300v", s.key), len(c.inputs) == 1, c.Replace)
+func (c *comparison) askAboutSaved(s *comparedSeries) error {
+	return c.askAboutJoin(s.table, fmt.Sprintf("the cluster has other readings in %.300v", s.key))
 }
 
 func (c *comparison) askAboutUnmatched() error {

@@ -38,18 +38,23 @@ func (j *importJob) checkTable(in *input, r *files.Reader, keepsSomeSeries bool)
 	return j.checkComputed(r.Name, cmp.Or(in.computed, r.Computed()), keepsSomeSeries)
 }
 
+// askAboutBareCSV is askAboutUnmarked for an export that cannot be verified either.
 func (j *importJob) askAboutBareCSV(reason string) error {
-	var unchecked mapping.Choice
-	if !j.Unchecked {
-		unchecked = mapping.Choice{Meaning: "unverified", Flags: []string{"--unchecked"}}
+	q := askAboutUnmarked(reason)
+	for i := range q.Choices {
+		if !j.Unchecked {
+			q.Choices[i] = mapping.Choice{Meaning: "unverified", Flags: []string{"--unchecked"}}.And(q.Choices[i])
+		}
 	}
-	return &mapping.Question{
-		Reason: reason,
-		Choices: []mapping.Choice{
-			unchecked.And(mapping.Choice{Meaning: "it has raw samples", Flags: []string{"--as-raw"}}),
-			unchecked.And(mapping.Choice{Meaning: "it has computed values, which get series of their own", Flags: []string{"--label", "derived=computed"}}),
-		},
-	}
+	return q
+}
+
+// askAboutUnmarked is for an export that does not say whether its values are computed.
+func askAboutUnmarked(reason string) *mapping.Question {
+	return &mapping.Question{Reason: reason, Choices: []mapping.Choice{
+		{Meaning: "it has raw samples", Flags: []string{"--as-raw"}},
+		{Meaning: "it has computed values, which get series of their own", Flags: []string{"--label", "derived=computed"}},
+	}}
 }
 
 // addsLabel reports whether some of the labels give a series a value that it lacks. A nil key lacks all.

@@ -121,10 +121,10 @@ func (r *resolver) noteOrigin(file *origin) error {
 		return askAboutTitles(r.key, r.table, file)
 	}
 	switch {
-	case file.lostName == "":
+	case file.lostName.Name == "":
 	case r.unnamed == nil:
 		r.unnamed = file
-	case file.lostName != r.unnamed.lostName:
+	case file.lostName.Name != r.unnamed.lostName.Name:
 		return askAboutLostNames(r.key, r.unnamed, file)
 	}
 	return nil

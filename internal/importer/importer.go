@@ -118,13 +118,18 @@ func DryRun(ctx context.Context, cfg Config) (Preview, Report, error) {
 	return p.Preview, j.report, cmp.Or(err, j.checkRestored(p.Samples))
 }
 
-// check reads all input, and compares the tables with the cluster if there is one.
+// check reads all input, and compares it with the cluster if there is one.
 func (j *importJob) check(ctx context.Context) error {
 	err := j.checkInput(ctx)
-	if err == nil && j.Cluster != nil {
-		return j.checkAgainstCluster(ctx)
+	if err != nil || j.Cluster == nil {
+		return err
 	}
-	return err
+	for _, in := range j.inputs {
+		if err := j.checkUnmarked(ctx, in); err != nil {
+			return err
+		}
+	}
+	return j.checkAgainstCluster(ctx)
 }
 
 func (j *importJob) checkInput(ctx context.Context) error {

@@ -27,6 +27,8 @@ type input struct {
 	computed string
 	// hasManifest is known once an export has been inspected.
 	hasManifest bool
+	// grid is set for an export that may have computed values under their own labels, without saying so.
+	grid *stepGrid
 }
 
 // findInputs lists what the paths stand for, in their order.
@@ -122,7 +124,11 @@ func (j *importJob) inspectExport(ctx context.Context, in *input) (err error) {
 	manifest, times := in.unread.Manifest, span{oldest: series.MaxTime, newest: series.MinTime}
 	in.hasManifest = manifest != nil
 	labels := relabeler{labels: j.Mapping.Labels}
+	var steps stepGrid
 	visit := labels.before(func(_ series.Key, samples chunk.Samples) error {
+		if manifest == nil {
+			steps.add(samples.Times)
+		}
 		times = span{min(times.oldest, samples.Times[0]), max(times.newest, samples.Times[samples.Len()-1])}
 		return nil
 	})
@@ -138,6 +144,9 @@ func (j *importJob) inspectExport(ctx context.Context, in *input) (err error) {
 		in.spool = j.spoolTables
 	case labels.mayJoin || j.Mapping.PicksDuplicates():
 		in.spool = j.spoolExport
+	}
+	if manifest == nil && in.computed == "" && labels.keepsSome && !j.AsRaw && !j.Unchecked && steps.mayBeSteps() {
+		in.grid = &steps
 	}
 	if j.Unchecked || in.isPipe { // its manifest may no longer describe it, and a restore opens its backups again
 		return nil

@@ -38,6 +38,7 @@ func TestTablesCatchMutants(t *testing.T) {
 		here, mapping, planners = "importer", "importer/mapping", "dev/e2e/planners"
 		madeUp, scripts         = "TestAMadeUpTableIsReadExactlyOrAskedAbout", "TestImportScripts"
 		corrections, titles     = "TestACorrectionReplacesWhatItCorrectsOrStops", "TestATitleNeverMergesSeries"
+		headers                 = "TestNothingInAHeaderThatTellsRunsApartIsLeftOut"
 		spelt, apart            = "TestACorrectionIsSpeltAsItsTableWas", "TestNothingThatTellsTablesApartIsLeftOut"
 	)
 	plant(t, map[string]mutation{
@@ -49,7 +50,10 @@ func TestTablesCatchMutants(t *testing.T) {
 		"neighbours place a row":     {here, spelt, here + "/repeatedhour.go", "isOnePass && !isChosen &&", "false &&"},
 		"a footer says nothing":      {here, apart, mapping + "/untimed.go", "&& !row.isSummary", "&& false"},
 		"a struct says nothing":      {here, apart, mapping + "/refusals.go", "c.unreadable && l.mayHideLabels(c)", "false"},
-		"a lost name says nothing":   {here, apart, here + "/duplicates.go", "file.lostName != r.unnamed.lostName", "false"},
+		"a lost name says nothing":   {here, apart, here + "/duplicates.go", "file.lostName.Name != r.unnamed.lostName.Name", "false"},
+		"a corner says nothing":      {planners, headers, mapping + "/unsaved.go", "case c.role.isTime(), l.isIdle(c, first):", "case l.isIdle(c, first):"},
+		"kvarh_1 joins kWh_1":        {planners, headers, here + "/origin.go", "|| o.lostName.BarsJoining", ""},
+		"old sums are raw":           {planners, "TestComputedValuesOfTheLastReleaseStayOutToo", here + "/unmarked.go", "err == nil && s.hasBetween", "false && s.hasBetween"},
 		"CSV is raw":                 {planners, "TestComputedValuesWithoutAManifestStayOutToo", here + "/computed.go", "isBareCSV(r) && keeps", "false && keeps"},
 		"units have no zone":         {here, madeUp, mapping + "/untimed.go", "offset != nil && *offset == 0", "offset != nil && false"},
 		"hours are series":           {here, "TestSomeColumnsOfADayAreReadAsAllAreOrAskedAbout", mapping + "/refusals.go", "if clockNames[c] {", "if clockNames[c] && false {"},

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"strings"
 
 	"kestrelgrid.example/sluice/internal/importer/mapping"
 )
@@ -18,20 +19,22 @@ type origin struct {
 	hasClocks bool
 	// isTable says that its series follow from its columns. Those of an export are spelt out.
 	isTable bool
-	// title is the text above its header and below its last reading, unless the user has settled that.
-	title     string
-	hasFooter bool
-	// lostName is mapping.Facts.LostName.
-	lostName string
+	// title is the text that its series lack, unless the user has settled that: what stands above its header, in its
+	// header without being saved, and below its last reading. titleNoun is what a message calls it.
+	title, titleNoun string
+	lostName         mapping.LostName
 }
 
-// titleNoun is what a message calls the title.
-func (o *origin) titleNoun() string {
-	if o.hasFooter {
-		return "title or footer"
+// addToTitle adds some text, which a message calls by a noun.
+func (o *origin) addToTitle(noun, text string) {
+	if text != "" {
+		o.title = mapping.JoinLines(o.title, text)
+		o.titleNoun = strings.TrimPrefix(o.titleNoun+" or "+noun, " or ")
 	}
-	return "title"
 }
+
+// barsJoining reports whether the table lacks something in its series that may tell it from the table of a saved series.
+func (o *origin) barsJoining() bool { return o != nil && (o.title != "" || o.lostName.BarsJoining) }
 
 type origins []origin
 
@@ -41,12 +44,6 @@ func (o *origins) enter(file origin) int64 {
 		*o = append(*o, file)
 	}
 	return int64(len(*o)-1) << lineBits
-}
-
-// addFooter makes a footer a part of the title of the file entered last.
-func (o origins) addFooter(footer string) {
-	file := &o[len(o)-1]
-	file.title, file.hasFooter = mapping.JoinLines(file.title, footer), true
 }
 
 func fileOf(line int64) int64 { return line >> lineBits }

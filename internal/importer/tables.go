@@ -72,18 +72,22 @@ func (j *importJob) spoolSamples(ctx context.Context, in *input, r *files.Reader
 		return err
 	}
 	j.noteLeftOut(r.Name, "title", facts.Title)
+	j.noteLeftOut(r.Name, "header text", facts.Unsaved)
+	if facts.LostName.BarsJoining {
+		j.notes.add(r.Name, fmt.Sprintf("the name %.60q of the readings is left out; a later file with these series needs "+
+			"--drop-label column, or a --label that has the name", facts.LostName.Name))
+	}
 	if !in.isPipe {
 		rows.Reopen = func() (table.Source, func(), error) { return j.reopenTable(in) }
 	}
-	from := origin{
-		name: r.Name, isText: rows.IsCSV(), hasClocks: rows.HasClocks(), isTable: !facts.ListsLabels, title: facts.Title, lostName: facts.LostName,
-	}
+	from := origin{name: r.Name, isText: rows.IsCSV(), hasClocks: rows.HasClocks(), isTable: !facts.ListsLabels, lostName: facts.LostName}
+	from.addToTitle("title", facts.Title)
+	from.addToTitle("header text", facts.Unsaved)
 	for ctx.Err() == nil {
 		samples, err := rows.Next(ctx)
 		if errors.Is(err, io.EOF) {
 			if footer := rows.Footer(); footer != "" { // it follows some rows, so the file has been entered
-				j.origins.addFooter(footer)
-				j.tables.titled++
+				j.origins[len(j.origins)-1].addToTitle("footer", footer)
 				j.noteLeftOut(r.Name, "footer", footer)
 			}
 			return nil

@@ -13,8 +13,8 @@ import (
 
 // A tableSet gathers the facts about an import's tables, and makes sure that they agree. Its zero value has none.
 type tableSet struct {
-	// all counts the tables, count those whose series follow from their columns, and titled those with a title that is not settled.
-	all, count, titled int
+	// all counts the tables, and count those whose series follow from their columns.
+	all, count int
 	// missing has, by the lower case of a stated header, the error of each table that lacks it.
 	missing map[string][]error
 	// readIn and unreadableIn have, by a header, a table in which the column is read, and one in which its type can't be.
@@ -37,9 +37,6 @@ func (s *tableSet) add(name string, facts mapping.Facts) error {
 	}
 	if !facts.ListsLabels {
 		s.count++
-	}
-	if facts.Title != "" {
-		s.titled++
 	}
 	for header, err := range facts.Missing {
 		s.missing[strings.ToLower(header)] = append(s.missing[strings.ToLower(header)], fmt.Errorf("%s: %w", name, err))
@@ -93,8 +90,10 @@ func askAboutTitles(key series.Key, a, b *origin) error {
 		return cmp.Or(strings.TrimPrefix(fmt.Sprintf("%.100q", file.title), `""`), "none")
 	}
 	titles := "titles"
-	if a.hasFooter || b.hasFooter {
+	if nouns := a.titleNoun + b.titleNoun; strings.Contains(nouns, "footer") {
 		titles = "titles or footers"
+	} else if strings.Contains(nouns, "header") {
+		titles = "titles or headers"
 	}
 	return &mapping.Question{
 		Reason:  fmt.Sprintf("%s and %s both give %.300v, and their %s differ: %s and %s", a.name, b.name, key, titles, describe(a), describe(b)),
@@ -107,22 +106,30 @@ func askAboutTitles(key series.Key, a, b *origin) error {
 func askAboutLostNames(key series.Key, a, b *origin) error {
 	return &mapping.Question{
 		Reason: fmt.Sprintf("%s and %s both give %.300v, but their headers call the readings %.60q and %.60q",
-			a.name, b.name, key, a.lostName, b.lostName),
+			a.name, b.name, key, a.lostName.Name, b.lostName.Name),
 		Choices: []mapping.Choice{{Meaning: "those are two names for the same readings", Flags: []string{"--drop-label", mapping.ColumnLabel}}},
 		Hint:    "If they are not, import each file with its own --label column=NAME, or list both columns in a mapping file.",
 	}
 }
 
-// askAboutTitle is for a table that would join saved series, although its title may say that it is another's.
-func askAboutTitle(file *origin, cause string, alone, replaces bool) error {
+// askAboutJoin is for a table that would join saved series, although the text that its series lack may say that it is another's.
+func (j *importJob) askAboutJoin(file *origin, cause string) error {
 	q := &mapping.Question{
-		Reason:  fmt.Sprintf("%s: the %s %.200q may say whose the readings are, and %s", file.name, file.titleNoun(), file.title, cause),
-		Choices: []mapping.Choice{{Meaning: "without the " + file.titleNoun() + ", into the saved series", Flags: dropTitle}},
+		Reason:  fmt.Sprintf("%s: the %s %.200q may say whose the readings are, and %s", file.name, file.titleNoun, file.title, cause),
+		Choices: []mapping.Choice{{Meaning: "without the " + file.titleNoun + ", into the saved series", Flags: dropTitle}},
 		Hint:    `A mapping file can take labels from titles, by a pattern like "title": "Substation {substation}, *".`,
 	}
-	if alone { // a label would hold for the other inputs too
-		own := mapping.Choice{Meaning: "as series of their own", Flags: []string{"--label", mapping.TitleLabel + "=" + file.title}}
-		if replaces {
+	label := mapping.TitleLabel + "=" + file.title
+	if file.title == "" {
+		q = &mapping.Question{
+			Reason:  fmt.Sprintf("%s: the header calls the readings %.60q, which their series do not record, and %s", file.name, file.lostName.Name, cause),
+			Choices: []mapping.Choice{{Meaning: "the saved series hold the same quantity", Flags: []string{"--drop-label", mapping.ColumnLabel}}},
+		}
+		label = mapping.ColumnLabel + "=" + file.lostName.Name
+	}
+	if len(j.inputs) == 1 { // a label would hold for the other inputs too
+		own := mapping.Choice{Meaning: "as series of their own", Flags: []string{"--label", label}}
+		if j.Replace {
 			own.Flags = append(own.Flags, newSeriesFlag)
 		}
 		q.Choices = append(q.Choices, own)

@@ -1,6 +1,6 @@
-# A header can say whose a table is, and import leaves that out
+# A header could say whose a table is, and import left that out
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
@@ -13,6 +13,6 @@
 
 **Cause.** The cluster does not know from which header a series came. Each of these texts is also common without such a meaning: `Zeit,kw`, an unused column, amperes.
 
-**Fix.** None yet. Treating them as [titles](../../docs/importing.md#titles) would stop the second file of every such ordinary feed. Saving the names as labels would change the series of commands that work. Only [a mapping kept in the cluster](../import-by-a-stated-mapping.md#the-options) could tell a feed's next file from another feed's.
+**Fix.** Import [accounts for all the text of a header](../what-a-header-leaves-out.md). Text that is neither saved, stated nor a plain word counts as a title, so its table joins no saved series unasked. A lone column under `--label __name__` is believed for new samples, and must be named before it overwrites any.
 
-**Test.** `TestNothingInAHeaderThatTellsRunsApartIsLeftOut` in `internal/dev/e2e/planners` is expected to fail.
+**Test.** `TestNothingInAHeaderThatTellsRunsApartIsLeftOut` and `TestARenamedColumnOverwritesNothingUnstated` in `internal/dev/e2e/planners`. `TestAnOrdinaryFeedsNextFileNeedsNoFlag` guards the price.

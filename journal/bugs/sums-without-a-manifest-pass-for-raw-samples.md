@@ -1,6 +1,6 @@
 # Sums without a manifest pass for raw samples
 
-**Class:** wrong answer. **State:** open for what earlier releases wrote, and otherwise fixed.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** an independent tester (a model). 94bc2de8 has it too.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Only the manifest, or the trailer of a `native` or `arrow` pipe, said that values are computed. See [the first fix](an-export-of-sums-went-in-among-raw-samples.md).
 
-**Fix.** Clients, servers and workers [record it in the export](../../docs/formats.md#computed-values), and import looks there on each of its paths. A CSV export has no place for it, so without its manifest it needs `--as-raw` or a label. The printed trailers are as they were. What earlier releases wrote has no mark, and [is believed to be raw](../import-by-a-stated-mapping.md#what-is-still-believed) if its manifest is gone.
+**Fix.** Clients, servers and workers [record it in the export](../../docs/formats.md#computed-values), and import looks there on each of its paths. A CSV export has no place for it, so without its manifest it needs `--as-raw` or a label. The printed trailers are as they were. What earlier releases wrote has no mark, so without its manifest it is [compared with the cluster](../what-a-header-leaves-out.md#exports-without-a-mark).
 
 Two more faults were nearby. With `--unchecked`, a `--label` that the series already had passed for one of their own. And `sluice verify` printed another trailer for a `native` or `arrow` pipe than the export had.
 
-**Test.** `TestComputedValuesWithoutAManifestStayOutToo` in `internal/dev/e2e/planners`, and `TestAPartInABucketSaysThatItsValuesAreComputed` in `internal/dev/e2e/bucket`. `TestComputedValuesOfTheLastReleaseStayOutToo`, beside the first, is expected to fail.
+**Test.** `TestComputedValuesWithoutAManifestStayOutToo` in `internal/dev/e2e/planners`, and `TestAPartInABucketSaysThatItsValuesAreComputed` in `internal/dev/e2e/bucket`. `TestComputedValuesOfTheLastReleaseStayOutToo`, beside the first, runs the last release.

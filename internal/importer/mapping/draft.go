@@ -28,7 +28,8 @@ func NewDraft(source table.Source, stated, guessed Options) (Draft, error) {
 	l, _ := assignRoles(source.Schema(), first, guessed) // the preview reports what is wrong
 	sure := sureRoles(source.Schema(), first, stated)
 	f, given := fileOf(guessed), fileOf(stated)
-	title := strings.Join(l.titleLines(first), lineBreak)
+	titleLines, _ := l.titleLines(first)
+	title := strings.Join(titleLines, lineBreak)
 	if f.Zone == "" {
 		var texts []string
 		for _, c := range l.times.all() {

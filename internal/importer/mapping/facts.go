@@ -9,6 +9,8 @@ import (
 type Facts struct {
 	// Title is the text above the header. It is empty if there is none, or if the user has settled it.
 	Title string
+	// Unsaved is the text of the header that the series lack, and that may tell tables apart. It is settled as a title is.
+	Unsaved string
 	// ListsLabels says that a column has each series' labels as JSON, as in an export.
 	ListsLabels bool
 	// Spellings has the other letter cases in which another import may have saved the table's names.
@@ -20,8 +22,7 @@ type Facts struct {
 	Missing map[string]error
 	// HasColumnLabel and LacksColumnLabel say that the number of its readings decides whether its series get ColumnLabel.
 	HasColumnLabel, LacksColumnLabel bool
-	// LostName is the name of the readings if their series do not have it, and the user has not said what becomes of it.
-	LostName string
+	LostName                         LostName
 	// AsLabels are the choices that turn presumed readings into labels, for two rows with the same series and time.
 	AsLabels []Choice
 }
@@ -49,13 +50,7 @@ func (r *Reader) Facts() Facts {
 	if isNamed && l.slots == nil {
 		f.HasColumnLabel, f.LacksColumnLabel = l.namesColumns, !l.namesColumns && !l.values[0].words.isValue()
 	}
-	switch _, isSettled := l.Labels[ColumnLabel]; {
-	case isSettled:
-	case l.slots != nil && !l.FromFile:
-		f.LostName = strings.TrimRight(stemOf(l.values[0]), ":#")
-	case l.slots == nil && (isNamed || l.drops(metricName)) && !l.namesColumns && !nameOf(l.values[0].name).isValue():
-		f.LostName = strings.ToLower(l.values[0].name)
-	}
+	f.Unsaved, f.LostName = l.unsaved, l.lostName(isNamed)
 	f.Spellings = l.otherSpellings(isNamed)
 	for _, c := range l.columns {
 		if c.role.isLabel() || c.role == Reading {

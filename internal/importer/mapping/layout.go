@@ -37,6 +37,8 @@ type layout struct {
 	unproven []variety
 
 	title title
+	// unsaved is Facts.Unsaved.
+	unsaved string
 	// absentNumbers are those of Options.Absent that are numbers.
 	absentNumbers []float64
 }
@@ -47,11 +49,15 @@ func newLayout(schema table.Schema, first head, isWhole bool, o Options) (l *lay
 		return nil, err
 	}
 	l.IntervalEnd = l.IntervalEnd && !l.PeriodsByClock // a period is read as its start
-	if l.title, err = newTitle(l.titleLines(first), len(schema.Title), o); err != nil {
+	titleLines, unitRows := l.titleLines(first)
+	if l.title, err = newTitle(titleLines, len(schema.Title), o); err != nil {
 		return nil, err
 	}
 	if err := l.checkRoles(first, isWhole); err != nil {
 		return nil, err
+	}
+	if _, isSettled := o.Labels[TitleLabel]; !isSettled && o.Title != anyText && l.allLabels == nil {
+		l.unsaved = strings.ToValidUTF8(strings.Join(l.findUnsaved(first, unitRows), ", "), "?")
 	}
 	if err := l.learnSpelling(first); err != nil {
 		return nil, err

@@ -35,28 +35,30 @@ var unitSpelling = regexp.MustCompile(`(?i)^[(\[]?([kmg]?(w|va|var)h?|[km]?[va]|
 	`units?|local|(utc|gmt)?[-+]\d[\d:]*|utc|gmt|(?-i:[A-Z]{1,2}[ESD]T)|[ymdhst:./ -]*(yy|hh)[ymdhst:./ -]*)[)\]]?$`)
 
 // titleLines returns the lines above the header, and the rows that will be skipped between it and the first time.
-// A row of units is left out, since it says what the readings are, and not whose, unless nothing else names them.
-func (l *layout) titleLines(first head) []string {
-	lines := slices.Clone(l.schema.Title)
+// Rows of units are returned apart, with a cell for each column, unless nothing else names the readings.
+func (l *layout) titleLines(first head) (lines []string, unitRows [][]string) {
+	lines = slices.Clone(l.schema.Title)
 	if !l.SkipUntimed || len(first) == 0 || len(l.times.all()) == 0 {
-		return lines
+		return lines, nil
 	}
 	batch, isUnnamed := first[0], len(l.values) == 1 && l.values[0].words.isValue() && l.Labels[metricName] == ""
 	for row := range batch.Lines {
 		if text := batch.Columns[l.times.all()[0].index].Text(row); cell.IsTime(text) || cell.IsNumber(text) || isSpeltAsRange(text) {
-			return lines
+			return lines, unitRows
 		}
-		var cells []string
-		for _, c := range l.columns {
-			if text := batch.Columns[c.index].Text(row); text != "" && !c.folder {
-				cells = append(cells, text)
-			}
+		var all []string
+		for _, c := range filter(l.columns, func(c *column) bool { return !c.folder }) {
+			all = append(all, batch.Columns[c.index].Text(row))
 		}
-		if cells = append(cells, batch.Beyond[row]...); isUnnamed || slices.ContainsFunc(cells, func(text string) bool { return !unitSpelling.MatchString(text) }) {
+		all = append(all, batch.Beyond[row]...)
+		cells := slices.DeleteFunc(slices.Clone(all), func(text string) bool { return text == "" })
+		if isUnnamed || slices.ContainsFunc(cells, func(text string) bool { return !unitSpelling.MatchString(text) }) {
 			lines = append(lines, strings.Join(cells, ", "))
+		} else {
+			unitRows = append(unitRows, all)
 		}
 	}
-	return l.schema.Title // no row has a time, which is the error to report
+	return l.schema.Title, nil // no row has a time, which is the error to report
 }
 
 // newTitle takes the lines of titleLines, of which so many stand above the header. A wildcard covers only those, since a

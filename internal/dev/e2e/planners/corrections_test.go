@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // sheet writes a table that has bars for line feeds, and T1 and T2 for times.
@@ -213,17 +212,49 @@ func TestComputedValuesWithoutAManifestStayOutToo(t *testing.T) {
 
 func TestComputedValuesOfTheLastReleaseStayOutToo(t *testing.T) {
 	t.Parallel()
-	c := up(t, 1)
-	c.Sluice("import", sheet(t, "time,meter,kwh|2027-01-03 10:07,m,2.5|2027-01-03 10:22,m,2.5")).Succeeded()
-	sums := e2e.Finish(t, exec.CommandContext(t.Context(), e2e.Release(t, "94bc2de8"), "export", "--server", c.URL,
-		"--match", "kwh", "--step", "1h", "--agg", "sum", "--day", "2027-01-03", "--format", "ndjson")).Succeeded()
-	path := filepath.Join(t.TempDir(), "sums.ndjson")
-	check(t, os.WriteFile(path, []byte(sums.Stdout), 0o666))
-	knownbug.Expect(t, "pass for raw samples", func(t *testing.T) {
-		if _, ok := (importer{T: t}).run("import --dry-run " + path); ok {
-			t.Error("the sums pass for raw samples")
+	c, other, user := up(t, 1), up(t, 1), importer{T: t}
+	c.Sluice("import", sheet(t, "time,meter,kwh|2027-01-03 10:00,m,1.5|2027-01-03 10:15,m,2.5|2027-01-03 10:30,m,3.5|"+
+		"2027-01-03 10:45,m,4.5|2027-01-03 11:00,m,5.5|2027-01-03 11:15,m,6.5")).Succeeded()
+	export := func(format, flags string) string {
+		args := append([]string{"export", "--server", c.URL, "--format", format}, strings.Fields(flags)...)
+		path := filepath.Join(t.TempDir(), "export")
+		old := e2e.Finish(t, exec.CommandContext(t.Context(), e2e.Release(t, "94bc2de8"), args...)).Succeeded()
+		check(t, os.WriteFile(path, []byte(old.Stdout), 0o666))
+		return path
+	}
+	trailer := func(c *e2e.Cluster) string {
+		return c.Sluice("export", "--match", `kwh{derived=""}`, "--all-time", "--format", "none").Succeeded().LastLine()
+	}
+	want := trailer(c)
+	for _, flags := range []string{
+		"--match kwh --step 1h --agg sum", "--match kwh --step 1d --agg sum", "--match kwh --step 20m --lookback 1h",
+		"--query max_over_time(kwh[1h])*2 --step 1h", "--query last_over_time(kwh[2h]) --step 2h",
+	} {
+		for _, format := range []string{"ndjson", "native", "arrow"} {
+			if strings.Contains(flags, "*2") { // its series have lost their name, and so meet no others
+				user.must(fmt.Sprintf("import --server %s %s", c.URL, export(format, flags+" --day 2027-01-03")))
+				continue
+			}
+			path := export(format, flags+" --day 2027-01-03")
+			c.Sluice("import", path).Exited(1, "between them", "--label derived=computed", "--as-raw", "\n0 samples saved")
+			c.Sluice("import", "--replace", path).Exited(1, "between them")
 		}
-	})
+	}
+	c.Sluice("import", "--label", "derived=sum", export("ndjson", "--match kwh --step 1h --agg sum --day 2027-01-03")).Succeeded()
+	if got := trailer(c); got != want {
+		t.Errorf("the raw samples have changed from %s to %s", want, got)
+	}
+
+	// Raw exports need no flag: into their own cluster, or piece by piece into another.
+	for _, span := range []string{"10:00:00Z 10:15:00Z", "11:00:00Z 11:15:00Z", "10:15:00Z 11:00:00Z"} {
+		path := export("ndjson", fmt.Sprintf(`--match kwh{derived=""} --start 2027-01-03T%s --end 2027-01-03T%s`, span[:9], span[10:]))
+		c.Sluice("import", path).Succeeded()
+		other.Sluice("import", path).Succeeded()
+	}
+	c.Sluice("import", export("ndjson", "--match kwh --start 2027-01-03T10:15:00Z --end 2027-01-03T10:16:00Z")).Succeeded()
+	if got := trailer(other); got != want {
+		t.Errorf("the copy has %s, want %s", got, want)
+	}
 }
 
 func get(t *testing.T, url string) string {

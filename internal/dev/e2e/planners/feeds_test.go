@@ -80,6 +80,7 @@ func (f *feed) hourColumns() {
 }
 
 // periodColumns numbers the periods of a day from 0 or 1, and then corrects two in the middle.
+// The series do not record that they hold kwh, so the correction must say that it has the same quantity.
 func (f *feed) periodColumns() {
 	first := f.IntN(2)
 	send := func(from, to int, flags, answer string) {
@@ -95,7 +96,7 @@ func (f *feed) periodColumns() {
 	counting := []string{"--periods-from-zero", ""}[first]
 	send(0, 5, "", counting)
 	from := 1 + f.IntN(3)
-	send(from, from+1, "--replace "+counting, "")
+	send(from, from+1, "--replace "+counting, "--drop-label column")
 }
 
 // ranges cuts two days into ranges, and then corrects one of them, on one day or both.

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 func TestATitleNeverMergesSeries(t *testing.T) {
@@ -67,26 +65,65 @@ func TestNothingInAHeaderThatTellsRunsApartIsLeftOut(t *testing.T) {
 	t.Parallel()
 	c, user := up(t, 1), importer{T: t}
 	for name, test := range map[string]struct{ table, first, second, flags string }{
-		"readings": {"time,%s|%s,1.5", "kw", "kvar", "--label __name__=power"},
-		"periods":  {"date,%s_1|%s,1.5", "kWh", "kvarh", "--period 30m --clock-column FIRST_1"},
-		"corner":   {"%s,kw|%s,1.5", "North", "South", ""},
-		"empty":    {"time,kw,,Meter: %s|%s,1.5,,", "4711", "4712", ""},
-		"unit":     {"time,kw|,%s|%s,1.5", "A", "C", "--skip-untimed"},
+		"periods": {"date,%s_1|%s,1.5", "kWh", "kvarh", "--period 30m --clock-column FIRST_1"},
+		"clocks":  {"date,%s 06:00|%s,1.5", "North", "South", "--clock-column 'FIRST 06:00'"},
+		"corner":  {"%s,kw|%s,1.5", "North", "South", ""},
+		"zoned":   {"%s time,kw|%s 00:00Z,1.5", "East", "West", ""},
+		"apart":   {"time,kw,,Meter: %s|%s,1.5,,", "4711", "4712", ""},
+		"remark":  {"time,Leistung,Zähler: %s|%s,1.5,", "4711", "4712", ""},
+		"empty":   {"time,%s,kw|%s,,1.5", "North", "South", ""},
+		"phase":   {"time,kw|,%s|%s,1.5", "A", "C", "--skip-untimed"},
+		"unit":    {"time,power|,%s|%s,1.5", "kW", "MW", "--skip-untimed"},
 	} {
 		command := func(word, date string) string {
 			flags := strings.Replace(test.flags, "FIRST", word, 1)
 			return fmt.Sprintf("import --server %s --label case=%s %s %s", c.URL, name, flags, sheet(t, fmt.Sprintf(test.table, word, date)))
 		}
 		user.must(command(test.first, "2027-01-03"))
-		_, isSaved := user.run(command(test.second, "2027-01-04"))
+		user.must(command(test.first, "2027-01-03"))
+		out, isSaved := user.run(command(test.second, "2027-01-04"))
+		if isSaved {
+			t.Errorf("%s: the tables merge", name)
+			continue
+		}
+		user.must(user.choose(out, map[bool]string{true: "column=", false: "title="}[strings.Contains(test.flags, "--clock")]))
+		out, _ = user.run(command(test.first, "2027-01-05"))
+		user.must(user.choose(out, "--drop-label"))
 		got := c.Sluice("export", "--match", fmt.Sprintf("{case=%q}", name), "--all-time", "--format", "ndjson").Succeeded().Stdout
-		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "the tables merge", func(t *testing.T) {
-				if isSaved && strings.Count(got, `"values"`) == 1 {
-					t.Errorf("the tables merge into %s", got)
-				}
-			})
-		})
+		if !strings.Contains(got, `"values":[1.5,1.5]`) || !strings.Contains(got, `"values":[1.5]`) {
+			t.Errorf("%s: the cluster holds %s", name, got)
+		}
+	}
+}
+
+func TestARenamedColumnOverwritesNothingUnstated(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	c.Sluice("import", "--label=__name__=power", sheet(t, "time,kw|T1,1.5")).Succeeded()
+	c.Sluice("import", "--label=__name__=power", "--replace", sheet(t, "time,kvar|T1,9.5")).Exited(1, `"kvar"`, "--drop-label column", "\n0 samples saved")
+	c.Sluice("import", "--label=__name__=power", "--replace", "--value-column=kw", sheet(t, "time,kw|T1,2.5")).Succeeded()
+}
+
+func TestAnOrdinaryFeedsNextFileNeedsNoFlag(t *testing.T) {
+	t.Parallel()
+	c, user := up(t, 1), importer{T: t}
+	for i, test := range []struct{ table, flags string }{
+		{"ts,kw|%s,1.5", ""},
+		{"Zeitstempel,kw|%s,1.5", ""},
+		{"SETTLEMENTDATE,kw|%s,1.5", ""},
+		{"interval_start_utc,kw|%s,1.5", ""},
+		{",kw|%s,1.5", ""},
+		{"Relevé,kw|%s,1.5", "--time-column Relevé"},
+		{"time,kw,kvar,status,comment,|%s,1.5,,,,", ""},
+		{"time,Oslo,Bergen|%s,1.5,", ""},
+		{"time,kw|UTC,kW|%s,1.5", "--skip-untimed"},
+		{"time,kw|%s,1.5", "--label __name__=power"},
+		{"date,HE01|%s,1.5", "--clock-column HE01"},
+		{"date,kWh_1|%s,1.5", "--period 30m --label unit=kWh"},
+	} {
+		for _, date := range []string{"2027-01-03", "2027-01-04"} {
+			user.must(fmt.Sprintf("import --server %s --label case=%d %s %s", c.URL, i, test.flags, sheet(t, fmt.Sprintf(test.table, date))))
+		}
 	}
 }
 

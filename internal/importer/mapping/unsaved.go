@@ -1,0 +1,125 @@
+package mapping
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"unicode"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+)
+
+// This file accounts for all the text of a header. Each cell is saved in the labels of the series, is named by a
+// flag or a mapping, or has only plain words. Any other is unsaved text, which may be all that tells two tables apart,
+// as "North" does in the header "North,kw". The caller lets such a table join no saved series until the user has spoken.
+//
+// A word that the lists below lack therefore costs a question, and never a wrong answer.
+
+// plainWords say when a reading was taken or what kind of cell follows, but never whose a reading is or what it measures.
+// They may be joined, as in SETTLEMENTDATE. shortPlainWords count only by themselves.
+var (
+	plainWords = strings.Fields("time stamp date day month year hour minute min second sec milli millisecond epoch unix iso " +
+		"utc gmt local zone offset start starting begin beginning end ending from interval period slot half quarter " +
+		"read reading measured measurement recorded observed sample event created logged settlement trading delivery " +
+		"value status quality flag unnamed index datum zeit stempel punkt uhr stunde dato tid fecha hora heure")
+	shortPlainWords = strings.Fields("t ts dt ds at of on to s ms us ns h hh hr he hb mm ss dd yy yyyy p q sp am pm tz " +
+		"cet cest eet eest bst est edt cst cdt mst mdt pst pdt aest")
+
+	joinedPlainWords = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^((` + strings.Join(plainWords, "|") + `)s?)+$`) })
+)
+
+func (n name) isPlain() bool {
+	return n.isTime() || !slices.ContainsFunc(n, func(word string) bool {
+		return !slices.Contains(shortPlainWords, word) && !joinedPlainWords().MatchString(word)
+	})
+}
+
+// within reports whether one of the texts has all the words of n.
+func (n name) within(texts ...string) bool {
+	return slices.ContainsFunc(texts, func(text string) bool {
+		words := append(nameOf(text), nameOf(text).joined())
+		return !slices.ContainsFunc(n, func(word string) bool { return !slices.Contains(words, word) })
+	})
+}
+
+// findUnsaved returns the unsaved text among the names of the time and of empty columns, and in the rows of units.
+func (l *layout) findUnsaved(first head, unitRows [][]string) (texts []string) {
+	for _, c := range l.columns {
+		switch {
+		case c.stated || c.folder || c.words.isPlain():
+		case c.role.isTime(), l.isIdle(c, first):
+			texts = append(texts, c.header)
+		}
+	}
+	for _, row := range unitRows {
+		for i, text := range row {
+			if i < len(l.columns) && (l.columns[i].role.isTime() || l.columns[i].role == Drop || nameOf(text).within(l.columns[i].name)) {
+				continue
+			}
+			if unit := nameOf(text); !unit.isPlain() && !l.saves(unit) && !unit.is([]string{"unit"}, "s") {
+				texts = append(texts, text)
+			}
+		}
+	}
+	return texts
+}
+
+// saves reports whether the user has put a name into a label of every series.
+func (l *layout) saves(n name) bool {
+	for _, value := range l.Labels {
+		if n.within(value) {
+			return true
+		}
+	}
+	return false
+}
+
+// isIdle reports whether a column has nothing but its name, and that name is not like those of the table's other columns.
+func (l *layout) isIdle(c *column, first head) bool {
+	if !l.isCSV() || len(c.sample) > 0 || c.role != "" && c.role != Reading || c.isReserved() || c.words.endsIn(unitNames) && !l.standsApart(c) {
+		return false
+	}
+	isEmpty := true
+	first.each(c, func(text string, _ int64) bool { isEmpty = !cell.IsNumber(text); return isEmpty })
+	// In a sheet with a column for each meter, one meter may be silent.
+	isSibling := func(other *column) bool {
+		return len(other.sample) > 0 && (other.presumed || !other.words.endsIn(unitNames) && !other.words.isValue())
+	}
+	return isEmpty && (l.standsApart(c) || !slices.ContainsFunc(l.values, isSibling))
+}
+
+// standsApart recognises a remark in the header's row, as in "time,kw,,Meter: 4711".
+func (l *layout) standsApart(c *column) bool {
+	return strings.Contains(c.header, ":") || c.index > 1 && l.columns[c.index-1].unnamed && len(l.columns[c.index-1].sample) == 0
+}
+
+// A LostName is the name of a table's readings, where their series do not have it: kWh in kWh_1 to kWh_48, or a
+// lone column under --label __name__. It is empty if there is none, or if the user has said what becomes of it.
+type LostName struct {
+	Name string
+	// BarsJoining says that nothing else tells what the readings are, so they may not join a saved series.
+	BarsJoining bool
+	// BarsReplacing says that they may not overwrite saved samples. A series that the user has named is believed
+	// for new samples, but only a statement about this very column may destroy old ones.
+	BarsReplacing bool
+}
+
+// lostName takes whether a label names the series.
+func (l *layout) lostName(isNamed bool) (lost LostName) {
+	var words name
+	isStated := false
+	switch _, isSettled := l.Labels[ColumnLabel]; {
+	case isSettled:
+		return LostName{}
+	case l.slots != nil && (!l.FromFile || !l.states(func(role Role) bool { return role == Clock })):
+		lost.Name = strings.TrimRight(stemOf(l.values[0]), ":#")
+		words = nameOf(strings.Join(strings.FieldsFunc(l.values[0].header, unicode.IsDigit), " "))
+	case l.slots == nil && (isNamed || l.drops(metricName)) && !l.namesColumns && !nameOf(l.values[0].name).isValue():
+		lost.Name, words, isStated = strings.ToLower(l.values[0].name), nameOf(l.values[0].name), l.values[0].stated
+	}
+	if !isStated && !l.drops(metricName) && !words.isPlain() && !l.saves(words) {
+		lost.BarsJoining, lost.BarsReplacing = !isNamed, true
+	}
+	return lost
+}

@@ -1,0 +1,35 @@
+# What a header leaves out
+
+## The problem
+
+An independent tester (a model) merged two tables, and with `--replace` overwrote one by the other, in eight ways. Each used text that import read and then dropped: the name of the time's column, of an empty column or of numbered periods, or a row of units. Earlier fixes had each added one kind of text to a list of what matters, so the next kind was always open.
+
+## No rule can both take every feed and merge none
+
+Import `date,kWh_1` into one empty cluster, and `date,kvarh_1` with the same cells into another. A command that works must keep its series, so both clusters now hold the same bytes. Give both the next day's `date,kWh_1`. It belongs to the saved series in the first and not in the second, and file, flags and cluster are equal. So import must ask both, or believe both, unless the first import had recorded more.
+
+| Option | Result |
+|---|---|
+| Save the text as a label | Commands that work would write other series, in silence. |
+| Record the header in a series of its own | An export of `*` would have samples that nobody imported, and retention would delete the record. |
+| Record it in the cluster's map | It grows with the number of feeds, is not in backups, and says nothing of what earlier releases saved. Not built. |
+| Ask about all dropped text | `ts,kw` would need a flag from its second day on. |
+| **Ask unless the text is known to say nothing** | Built. |
+
+The list is now of what does *not* matter (`mapping/unsaved.go`). Each cell of a header is saved in the series, or named by a flag or the mapping, or made of plain words such as `interval_start`. Any other goes the way of a title: the first file passes with a note, and a later one stops with a command for each meaning. A word that the list lacks costs a question, and no longer a wrong answer.
+
+## The price, and what is believed
+
+None of the 1,292 recorded tables gives other samples, or is refused as a first file. A feed's second file needs a flag if it has an unusual name for the time, an empty column with an unknown name, a unit that its column's name lacks, or columns like `kWh_1` with no label that says `kwh`.
+
+`--label __name__=power` on a lone column `kw` is a statement, and the last release's help shows it, so a nightly job with it must keep working. By the argument above, the same flag on `kvar` is then believed too. That holds only for new samples: before `--replace` overwrites a value, the column must be named. An empty column among columns of meters, as in `time,Oslo,Bergen`, is taken for a silent meter.
+
+A first draft asked about empty columns in Parquet too. A test with an all-null partition showed that typed files have no remarks in their headers.
+
+## Exports without a mark
+
+Release 94bc2de8 wrote hourly sums in the same bytes as a raw export of a meter that had reported those values on the hour. So no rule can tell them apart by the file. But sums do harm only beside the samples that they came from, and those are in the cluster.
+
+The first idea was to refuse an unmarked export if the cluster has other samples of its series in its range. That would stop raw exports that fill gaps, and miss a lone sum, whose range is one instant. What was built (`importer/unmarked.go`) uses that computed values lie on steps. It finds the coarsest grid of all the export's times, and refuses if a series has a saved sample off that grid, within a step of the series' range, unless the cluster has all of the series' values already. Raw samples with uneven times need no query at all, and an empty target needs one listing.
+
+What remains cannot be decided: an old export whose step is as fine as the saved samples, or whose samples the cluster lacks. The first conflicts with the saved values wherever it differs from them, and the second has nothing to count beside. `--unchecked`, and a token that may not read, skip the check. A raw export with one single time, within a day of other saved samples of its series, now needs `--as-raw`.
