@@ -107,6 +107,9 @@ func (q *queryServer) registerMetrics(n *node) {
 		func() int64 { return q.engine.Stats().Fetches })
 	n.counter("stream_refusals_total", "Streams that did not fit the budget.",
 		func() int64 { return q.engine.Stats().Refusals })
+	n.counter("pruned_queries_total", "Queries that read only the shards whose filters may have their labels.",
+		func() int64 { return q.engine.Stats().PrunedQueries })
+	n.counter("pruned_query_shards_total", "Shards that those queries read.", func() int64 { return q.engine.Stats().PrunedShards })
 }
 
 func (q *queryServer) report(self status.Node) status.Report {

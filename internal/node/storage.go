@@ -84,7 +84,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		cfg.Generator = synthetic.New(t.Synthetic, t.FirstShards(), n.Self.Shard, n.Self.Replica)
 	}
 	cfg.Watch, cfg.VersionOf, cfg.Archive = r.Watch, r.VersionOf, bucket.Chunks
-	cfg.MoreScanBytes = r.StubScanBytes
+	cfg.MoreScanBytes, cfg.CanMatch = r.StubScanBytes, r.CanMatch
 	server := storage.NewServer(cfg)
 	n.metrics.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{

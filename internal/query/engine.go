@@ -31,6 +31,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/admission"
 	"kestrelgrid.example/sluice/internal/query/hedge"
+	"kestrelgrid.example/sluice/internal/query/prune"
 	"kestrelgrid.example/sluice/internal/query/quorum"
 	"kestrelgrid.example/sluice/internal/query/sitewatch"
 )
@@ -58,6 +59,7 @@ type Engine struct {
 	subtrees   *feed.Server
 	health     *hedge.Health
 	watch      *watch
+	pruner     *prune.Pruner
 	spareCores int
 	// isSweptByRoot says that this server's streams need no watch; see the function of that name.
 	isSweptByRoot bool
@@ -75,6 +77,8 @@ type Engine struct {
 
 	waiting  atomic.Int64 // runs that wait for an input
 	refusals atomic.Int64
+
+	prunedQueries, prunedShards atomic.Int64
 
 	mu       sync.Mutex
 	random   *rand.Rand
@@ -103,6 +107,7 @@ func NewEngine(cfg Config) *Engine {
 	e.turn = slices.IndexFunc(cfg.Topology.Snapshot().Nodes, cfg.Self.Is)
 	cfg.Network.OnAnswer(func(a transport.Answer) { e.health.Answered(time.Now(), a.From, a.Delay, a.IsHandshake) })
 	e.stopWatchingSites = sitewatch.Watcher{Topology: cfg.Topology, Self: cfg.Self, Network: cfg.Network, Health: e.health, Turn: e.turn}.Start()
+	e.pruner = e.newPruner()
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)
 	cfg.Network.Handle(reachMethod, e.answerReach)
 	cfg.Network.Handle(relayMethod, e.answerRelay)
@@ -237,9 +242,14 @@ type Stats struct {
 	Fetches int64
 	// Refusals counts streams that did not fit the budget.
 	Refusals int64
+	// PrunedQueries counts those whose shards the replicas' filters have chosen, and PrunedShards the shards that they read.
+	PrunedQueries, PrunedShards int64
 }
 
 // Stats returns the engine's counters.
 func (e *Engine) Stats() Stats {
-	return Stats{e.health.Switches.Load(), e.health.Races.Load(), e.confirming.Fetches(), e.refusals.Load()}
+	return Stats{
+		Switches: e.health.Switches.Load(), Races: e.health.Races.Load(), Fetches: e.confirming.Fetches(), Refusals: e.refusals.Load(),
+		PrunedQueries: e.prunedQueries.Load(), PrunedShards: e.prunedShards.Load(),
+	}
 }

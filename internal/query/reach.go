@@ -48,7 +48,7 @@ func shardsToRead(t *topology.Topology, q stream.Query) []int {
 }
 
 // jobFor returns what this server does for a client's query.
-func (e *Engine) jobFor(t *topology.Topology, req stream.Query, who Client) streamJob {
+func (e *Engine) jobFor(t *topology.Topology, req stream.Query, who Client, isPruned bool) streamJob {
 	if e.cfg.Confirmed != nil {
 		req.Confirmed = e.cfg.Confirmed(t.Placement(), req.Shards)
 	}
@@ -57,7 +57,7 @@ func (e *Engine) jobFor(t *topology.Topology, req stream.Query, who Client) stre
 		j.Ancestors[0] = streamOfTask(who.TaskID)
 	}
 	j.retention = newRetention(t, req, who)
-	if j.Tier = e.tierFor(t, req.Request, who.Plan); !who.Task {
+	if j.Tier = e.tierFor(t, req.Request, who.Plan, isPruned); !who.Task {
 		return j
 	}
 	if j.resamples = who.Resampling != nil; j.resamples {
@@ -92,8 +92,8 @@ func (e *Engine) tierForTask(t *topology.Topology, req stream.Request, plan *pro
 
 // tierFor returns the tier whose job this server does for a client's query. If the query's selectors
 // have narrowed it to a few shards, the server reads their storage nodes itself, or else their leaves.
-func (e *Engine) tierFor(t *topology.Topology, req stream.Request, plan *promql.Plan) int {
-	if t.ShardBy == "" || len(req.Shards) > directShards || len(req.Shards) == t.Shards {
+func (e *Engine) tierFor(t *topology.Topology, req stream.Request, plan *promql.Plan, isPruned bool) int {
+	if t.ShardBy == "" && !isPruned || len(req.Shards) > directShards || len(req.Shards) == t.Shards {
 		return t.Height()
 	}
 	// Links for streams stay open, and those to all replicas would push out the ones that writes need to the leaders.

@@ -92,7 +92,9 @@ func (e *Engine) Open(ctx context.Context, req stream.Query, who Client) (*Resul
 	}
 	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), query: req, who: who, part: admission.PartOf(req.Request), started: time.Now()}
 	req.Shards = shardsToRead(t, req)
-	r.req, r.gaps = e.jobFor(t, req, who), newGapMemory(e.cfg.Ledger, req.Request)
+	var isPruned bool
+	req.Shards, isPruned = e.prune(ctx, t, req, who)
+	r.req, r.gaps = e.jobFor(t, req, who, isPruned), newGapMemory(e.cfg.Ledger, req.Request)
 	if !who.Task {
 		r.req.Place = e.cfg.Ledger.TicketOf(ctx).Place()
 	}

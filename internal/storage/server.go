@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -37,6 +38,8 @@ type Config struct {
 	Ledger  *flow.Ledger
 	// Scan reads the written series. It fails while the replica may not answer.
 	Scan func(context.Context, stream.Scan, selector.Filter) (stream.Source, error)
+	// CanMatch, if set, answers wire.CanMatch for the written series.
+	CanMatch func(context.Context, wire.MatchRequest) (wire.MatchReply, error)
 	// Watch returns a function that reports whether the samples from start to end are sure to be as they were at this call.
 	Watch func(start, end int64) (isUnchanged func() bool)
 	// VersionOf identifies the present state of the days from start to end.
@@ -70,6 +73,9 @@ func NewServer(cfg Config) *Server {
 	s := &Server{cfg: cfg, foreground: cfg.Network.Foreground()}
 	s.tallies.cores, s.tallies.oneCore = semaphore.NewWeighted(int64(tallyCores())), semaphore.NewWeighted(1)
 	s.Server = feed.NewServer(cfg.Network, s.serve)
+	if cfg.CanMatch != nil {
+		wire.HandleCBOR(cfg.Network, wire.CanMatch, s.canMatch)
+	}
 	return s
 }
 

@@ -67,6 +67,9 @@ type cluster struct {
 	growth   *growth
 	// editRecords counts those that replicas have sent.
 	editRecords atomic.Int64
+	// matchCalls counts the calls of wire.CanMatch, and scanned is the set of the shards that have opened a scan.
+	matchCalls atomic.Int64
+	scanned    sync.Map
 	// home is the index of the root that clients ask first.
 	home int
 
@@ -172,11 +175,15 @@ func (c *cluster) start(name string) {
 			cut = []int{chunk.MaxSamples, 500, 333}[node.Replica]
 		}
 		p.storage = storage.NewServer(storage.Config{
-			Network: p.network, Ledger: p.ledger, Log: log,
+			Network: p.network, Ledger: p.ledger, Log: log, CanMatch: c.canMatch(node),
 			Shard: node.Shard, Overridden: func() int64 { return c.data.overridden[node.Shard] },
 			Watch: func(int64, int64) func() bool { return func() bool { return true } },
 			Scan: c.growth.guard(node, func(residue series.Residue, req stream.Request, filter selector.Filter) (stream.Source, error) {
 				c.fabric.awaitDisk(name)
+				c.scanned.Store(node.Shard, nil)
+				if cutoff, isSet := c.data.cutoffs[node.Shard]; isSet && req.Start < cutoff && req.Content != stream.Keys {
+					return nil, fault.Expired(cutoff)
+				}
 				held, edit := c.data.open(node.Shard%c.shape.Shards, node.Replica, req.MinEdit)
 				if caughtUp := c.data.caughtUp[node.Replica]; caughtUp != nil && req.KnownEdit == stream.NoEditKnown {
 					held = caughtUp()
@@ -185,16 +192,7 @@ func (c *cluster) start(name string) {
 				if req.KnownEdit == stream.NoEditKnown {
 					s.late = c.data.whole
 				}
-				standing := stream.Standing{Edit: edit, Joined: c.data.joined[node.Replica], Applied: edit + 1}
-				if c.data.applied != nil {
-					standing.Applied = c.data.applied(node.Replica)
-				}
-				if c.data.knows != nil {
-					c.addMembership(node.Shard, &standing)
-					c.data.knows(node.Replica, &standing)
-				}
-				standing.IsBehind = req.Confirmed.Of(node.Shard) != stream.Entry{}
-				if standing.Token() != req.KnownEdit {
+				if standing := c.standingOf(node, edit, req.Confirmed); standing.Token() != req.KnownEdit {
 					s.edit = stream.AppendStanding(nil, standing)
 					c.editRecords.Add(1)
 				}
@@ -221,6 +219,20 @@ func (c *cluster) start(name string) {
 		})
 	}
 	c.running[name], c.processes = p, append(c.processes, p)
+}
+
+// standingOf returns what a replica says of itself to a server that has confirmed those entries.
+func (c *cluster) standingOf(node *topology.Node, edit uint64, confirmed stream.Floors) stream.Standing {
+	standing := stream.Standing{Edit: edit, Joined: c.data.joined[node.Replica], Applied: edit + 1}
+	if c.data.applied != nil {
+		standing.Applied = c.data.applied(node.Replica)
+	}
+	if c.data.knows != nil {
+		c.addMembership(node.Shard, &standing)
+		c.data.knows(node.Replica, &standing)
+	}
+	standing.IsBehind = confirmed.Of(node.Shard) != stream.Entry{}
+	return standing
 }
 
 // addMembership names a shard's voters. The first replica that is down is none.

@@ -9,11 +9,13 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // A stored series is what one replica, or the reference, holds of it.
@@ -48,6 +50,19 @@ type dataset struct {
 	overridden map[int]int64
 	// applied, if set, says how far a replica has come in its log. Otherwise all three are level.
 	applied func(replica int) uint64
+	// cutoffs has some shards' retention cutoffs.
+	cutoffs map[int]int64
+	// savedAt has the times before which no filter knows of some series.
+	savedAt map[string]time.Time
+	// cannotTell, if set, picks the replicas that refuse wire.CanMatch.
+	cannotTell func(*topology.Node) bool
+}
+
+func (d *dataset) cutoffOf(shard int) int64 {
+	if cutoff, isSet := d.cutoffs[shard]; isSet {
+		return cutoff
+	}
+	return series.MinTime
 }
 
 // lastEdit is the edit that has made the saved samples what they are.

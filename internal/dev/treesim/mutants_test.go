@@ -26,6 +26,8 @@ const (
 	pairing = "query/quorum/pairing.go"
 	third   = "query/quorum/tiebreak.go"
 	lookup  = "query/quorum/lookup.go"
+	pruner  = "query/prune/pruner.go"
+	subtree = "query/prune/subtree.go"
 )
 
 // slip moves a cursor by some milliseconds. One at the end of its series stays, or the fault would be a gross one.
@@ -80,7 +82,7 @@ var mutations = map[string]mutation{
 		here, "TestAReplacedProcessIsNotBelievedBesideAPeerThatMissedItsSuccessor", "wrong answer"},
 	"a learner is believed": {pairing, " || !slices.Contains(m.Voters[:], m.node.ID())", "",
 		here, "TestAStaleReplicaIsNotBelieved", "wrong answer"},
-	"replicas of another shard are believed": {pairing, "m.Shard != q.shard ||", "",
+	"replicas of another shard are believed": {pairing, "m.Shard != shard ||", "",
 		here, "TestNodesThatHoldAnotherShardAreNotBelieved", "wrong answer"},
 	"only a read's first streams are paired": {pairing, "if streams == p.passed {", "if p.passed[0] != 0 {",
 		here, "TestAStaleReplicaTakesOverNoStream", "wrong answer"},
@@ -296,7 +298,29 @@ var mutations = map[string]mutation{
 		"base/flow", "TestALargeWindowGrantsInBursts", "grants for"},
 	"a scan lets the monitor sleep": {"link/feed/pump.go", "quiet.KeepMonitorAwake()", "_ = quiet.KeepMonitorAwake",
 		"link/feed", "TestABusyScanOnOneProcessorCanBeCancelled", "was not read"},
-	"starts are not paced": {"query/admission/queue.go", "if !slots.TryAcquire(1) {", "if true { return func() {}, nil } else {",
+	"a query joins a round that has begun": {pruner, "func (p *Pruner) join(terms selector.Terms, selectors int) (_ *round, first int) {",
+		"var begun *round\nfunc (p *Pruner) join(terms selector.Terms, selectors int) (joined *round, first int) {\n" +
+			"if p.isPacing { return begun, 0 }; defer func() { begun = joined }()",
+		here, "TestAQueryDoesNotUseARoundThatHasBegun", "wrong answer"},
+	"one replica rules a series out": {subtree, "a.Matches.Add(b.Matches); ", "",
+		here, "TestOneReplicaCannotRuleASeriesOut", "wrong answer"},
+	"any two replicas rule a series out": {subtree, "if !quorum.IsPair(", "if false && !quorum.IsPair(",
+		here, "TestAStaleReplicaCannotRuleASeriesOut", "wrong answer"},
+	"a round leaves out the floors": {pruner, "if p.cfg.Confirmed != nil {", "if false {",
+		here, "TestAShardThatCannotTellIsRead", "passed the shard by"},
+	"a shard that cannot tell is left out": {pruner, "	shards = append(shards, r.findings.Unknown...)\n", "",
+		here, "TestAShardThatCannotTellIsRead", "passed the shard by"},
+	"a shard with a loss is left out": {"storage/canmatch.go", "s.cfg.Overridden() > 0", "false",
+		here, "TestAShardThatCannotTellIsRead", "warns of"},
+	"a round ignores the cutoffs": {pruner, "		shards = append(shards, latest.Shard)\n", "",
+		here, "TestAPrunedQueryMeetsTheLatestCutoff", "missed the cutoff"},
+	"a round waits for a frozen node": {"query/prune/ask.go", "if len(unasked) > 0 {\n					askNext()", "if false {\n					askNext()",
+		here, "TestAFrozenNodeCostsOtherShardsQueriesLittle", "held up"},
+	"each round asks a frozen node first": {"query/prune/ask.go", "now.Before(l.until)", "false",
+		here, "TestAFrozenNodeCostsOtherShardsQueriesLittle", "held up"},
+	"a common label is always asked for": {"query/prune/selectivity.go", "e.share <= maxShare", "true",
+		here, "TestALabelThatIsOnMostShardsIsSeldomAskedFor", "rounds"},
+	"starts are not paced": {"query/admission/queue.go", "if !slots.TryAcquire(part) {", "if true { return func() {}, nil } else {",
 		here, "TestASmallQueryPassesTheStartsOfACrowd", "not paced"},
 	"no query is interactive": {"query/small.go", "return d != nil", "return false",
 		here, "TestASmallQueryPassesTheStartsOfACrowd", "behind the crowd"},

@@ -70,8 +70,8 @@ func NewQueue(ledger *flow.Ledger, nodes []*topology.Node, selectorBytes int64) 
 		briefRuns:         semaphore.NewWeighted(max(2, ledger.Own(flow.Small)/bytesPerBriefRun)),
 		answering:         ledger.NewQuota(maxAnswering*allShards, "the cluster's"),
 		trials:            semaphore.NewWeighted(maxTrials),
-		bulkStarts:        semaphore.NewWeighted(starts),
-		interactiveStarts: semaphore.NewWeighted(3 * starts),
+		bulkStarts:        semaphore.NewWeighted(starts * allShards),
+		interactiveStarts: semaphore.NewWeighted(3 * starts * allShards),
 	}
 }
 
@@ -187,22 +187,22 @@ func (q *Queue) RunBriefly(ctx context.Context, need int64, run func(context.Con
 	}
 }
 
-// AwaitStart takes a slot in which a query of so many shards may start, and returns the function that frees it.
-// It asks isInteractive only if the query would have to wait.
-func (q *Queue) AwaitStart(ctx context.Context, shards int, isInteractive func() bool) (started func(), err error) {
+// AwaitStart takes a slot in which a query of so many of the cluster's shards may start, and returns the function that
+// frees it. A query of some shards takes their part of a slot. It asks isInteractive only if the query would have to wait.
+func (q *Queue) AwaitStart(ctx context.Context, shards, shardCount int, isInteractive func() bool) (started func(), err error) {
 	if shards <= FewShards {
 		return func() {}, nil
 	}
-	slots := q.bulkStarts
-	if !slots.TryAcquire(1) {
+	slots, part := q.bulkStarts, allShards*int64(shards)/int64(shardCount)
+	if !slots.TryAcquire(part) {
 		if isInteractive() {
 			slots = q.interactiveStarts
 		}
-		if err := slots.Acquire(ctx, 1); err != nil {
+		if err := slots.Acquire(ctx, part); err != nil {
 			return nil, err
 		}
 	}
-	started = sync.OnceFunc(func() { slots.Release(1) })
+	started = sync.OnceFunc(func() { slots.Release(part) })
 	time.AfterFunc(startTime, started)
 	return started, nil
 }

@@ -68,10 +68,10 @@ func (m member) disowns(other member) string {
 }
 
 // findStale returns the one of two members that seems stale and why, or nil if they may be read together.
-func (q *Reader) findStale(a, b member) (stale *topology.Node, reason string) {
+func findStale(shard int, a, b member) (stale *topology.Node, reason string) {
 	for _, pair := range [...][2]member{{a, b}, {b, a}} {
 		m, other := pair[0], pair[1]
-		if m.HasVoters() && (m.Shard != q.shard || !slices.Contains(m.Voters[:], m.node.ID())) {
+		if m.HasVoters() && (m.Shard != shard || !slices.Contains(m.Voters[:], m.node.ID())) {
 			return m.node, m.node.Name + " is no voter of this shard"
 		}
 		if how := m.disowns(other); how != "" {
@@ -84,6 +84,12 @@ func (q *Reader) findStale(a, b member) (stale *topology.Node, reason string) {
 	return nil, ""
 }
 
+// IsPair reports whether two replicas of a shard, which stand so, hold every saved write between them.
+func IsPair(shard int, a, b *topology.Node, ofA, ofB *stream.Standing) bool {
+	stale, _ := findStale(shard, member{a, ofA}, member{b, ofB})
+	return stale == nil && !a.Is(b)
+}
+
 // pair reports whether the data input and a second one, on another node, may be read together. If not, both must be opened again.
 func (q *Reader) pair(second Input) (bool, error) {
 	p, streams := &q.pairing, [...]uint64{q.data.StreamID(), second.StreamID()}
@@ -91,7 +97,7 @@ func (q *Reader) pair(second Input) (bool, error) {
 		return true, nil
 	}
 	nodes := [...]*topology.Node{q.data.Node(), second.Node()}
-	if stale, reason := q.findStale(q.member(q.data), q.member(second)); stale != nil {
+	if stale, reason := findStale(q.shard, q.member(q.data), q.member(second)); stale != nil {
 		return false, q.exclude(nodes, stale, reason)
 	}
 	if p.stale != nil && !slices.ContainsFunc(nodes[:], p.stale.Is) {

@@ -159,7 +159,7 @@ func (q *Reader) applied() []uint64 {
 // mayVote reports whether the third could be paired with each of the two.
 func (q *Reader) mayVote() bool {
 	return !slices.ContainsFunc([]Input{q.data, q.second()}, func(in Input) bool {
-		stale, _ := q.findStale(q.member(in), q.member(q.third.in))
+		stale, _ := findStale(q.shard, q.member(in), q.member(q.third.in))
 		return stale != nil
 	})
 }

@@ -30,34 +30,45 @@ const (
 func (r *Replica) Scan(ctx context.Context, req stream.Scan, filter selector.Filter) (stream.Source, error) {
 	s := r.session.Load()
 	awaitCut(ctx, s, req.Modulus)
-	v := s.view.Load()
-	if !v.readable || s.Ctx.Err() != nil || v.readSet[r.self] == 0 && v.Version >= raft.NamesNodes {
+	v, isBehind, err := s.readableView(req.Confirmed.Of(r.cfg.Self.Shard))
+	if err != nil {
 		if req.AllowUnconfirmed {
 			return r.scanUnconfirmed(ctx, s, req, filter)
 		}
-		return nil, s.notReady()
+		return nil, err
 	}
-	floor := req.Confirmed.Of(r.cfg.Self.Shard)
+	source, err := s.awaitScannable(ctx, v, req.MinEdit)
+	if err != nil {
+		return nil, err
+	}
+	return r.openScan(s, v, source, req, filter, isBehind)
+}
+
+// readableView returns the view by which the replica may answer a reader that has confirmed floor.
+// It also reports whether the replica has yet to commit that entry.
+func (s *session) readableView(floor stream.Entry) (_ *view, isBehind bool, _ error) {
+	v := s.view.Load()
+	if !v.readable || s.Ctx.Err() != nil || v.readSet[s.self] == 0 && v.Version >= raft.NamesNodes {
+		return nil, false, s.notReady()
+	}
 	confirmed := s.lostEntry.check(v, floor)
 	if confirmed == continuity.Unknown && floor.Term > v.Term {
 		s.judgeLack(v, floor)
 	}
 	if s.lostEntry.stops(v) {
-		if req.AllowUnconfirmed {
-			return r.scanUnconfirmed(ctx, s, req, filter)
-		}
-		return nil, errLacksConfirmed
+		return nil, false, errLacksConfirmed
 	}
-	if req.MinEdit > v.Commit.Index {
-		if err := s.fetchThrough(ctx, req.MinEdit); err != nil {
+	return v, confirmed != continuity.Held, nil
+}
+
+// awaitScannable returns the store once it has applied all that v shows to be committed, and the entry minEdit.
+func (s *session) awaitScannable(ctx context.Context, v *view, minEdit uint64) (*store.Store, error) {
+	if minEdit > v.Commit.Index {
+		if err := s.fetchThrough(ctx, minEdit); err != nil {
 			return nil, err
 		}
 	}
-	source, err := s.awaitApplied(ctx, max(v.Commit.Index, req.MinEdit, s.store.Load().Mended()))
-	if err != nil {
-		return nil, err
-	}
-	return r.openScan(s, v, source, req, filter, confirmed != continuity.Held)
+	return s.awaitApplied(ctx, max(v.Commit.Index, minEdit, s.store.Load().Mended()))
 }
 
 // openScan reads a store that has applied all that v shows to be committed.

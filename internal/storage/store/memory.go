@@ -6,6 +6,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/storage/store/budget"
 	"kestrelgrid.example/sluice/internal/storage/store/compact"
+	"kestrelgrid.example/sluice/internal/storage/store/labelfilter"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
@@ -18,6 +19,7 @@ type memory struct {
 	budget budget.Budget
 	cache  *numberCache
 	sealed *sealedIndex
+	labels *labelfilter.Set
 
 	lease  *flow.Lease // under Store.applying
 	leased atomic.Int64
@@ -31,7 +33,7 @@ func (m *memory) cacheLimit() int64 { return m.budget.Cache() + m.lease.Max()/2 
 
 // indexBytes returns what the indexes hold.
 func (m *memory) indexBytes(v *version.View) int64 {
-	return m.cache.bytes.Load() + m.sealed.newest.bytes.Load() + v.FilterBytes() + m.sealed.presence.bytes.Load()
+	return m.cache.bytes.Load() + m.sealed.newest.bytes.Load() + v.FilterBytes() + m.sealed.presence.bytes.Load() + m.labels.Bytes()
 }
 
 // limits returns the size at which the active memtable is frozen, and the size of all memtables at which Apply waits for

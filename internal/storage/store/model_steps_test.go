@@ -282,6 +282,7 @@ func (h *history) scan(r *replica) {
 			h.t.Fatalf("at index %d, %+v: %v", len(h.log), list, err)
 		}
 	}
+	rulesNothingOut(h.t, r.Store, h.model)
 	if r.LastEdit() != h.lastEdit {
 		h.t.Fatalf("the last edit is %d, not %d", r.LastEdit(), h.lastEdit)
 	}

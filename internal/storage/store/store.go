@@ -32,6 +32,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/compact"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/excerpt"
+	"kestrelgrid.example/sluice/internal/storage/store/labelfilter"
 	"kestrelgrid.example/sluice/internal/storage/store/offload"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/repair"
@@ -94,6 +95,8 @@ type Store struct {
 	Offload *offload.Offloader
 	// Sweeper drops the series that have no samples left.
 	Sweeper *sweep.Sweeper
+	// Labels rules out the selectors for which the store has no series.
+	Labels *labelfilter.Set
 
 	versions *version.Set
 	scanner  *scan.Scanner
@@ -133,6 +136,8 @@ func Open(dir string, id version.Identity, opts Options) (*Store, error) {
 		Applied: s.Applied, LastEdit: s.LastEdit, Epoch: func() uint64 { return s.Mark().epoch }, Ledger: opts.Ledger,
 	})
 	s.Sweeper = sweep.New(s.versions, s.scanner)
+	s.Labels = labelfilter.New(s.versions)
+	s.memory.labels = s.Labels
 	s.memory.budget, s.memory.cache, s.memory.sealed, s.memory.lease = s.versions.Budget, &s.cache, &s.sealed, opts.Ledger.NewLease()
 	s.cache.init(s.memory.cacheLimit())
 	c := s.versions.Current().Checkpoint
@@ -171,6 +176,7 @@ func (s *Store) Close() (err error) {
 		s.versions.Stop()
 		s.jobs.Stop()
 		s.warmer.wait()
+		s.Labels.Wait()
 		s.applying.Lock()
 		defer s.applying.Unlock()
 		s.scanner.Close()
