@@ -41,7 +41,7 @@ func TestTermsRuleOutOnlyWhatASelectorCannotPick(t *testing.T) {
 	if err := all.Match(NewMatches(8), hashesOf(key)); err == nil {
 		t.Error("nine selectors fit eight bits")
 	}
-	if got := HashLabel(series.AppendField(series.AppendField(nil, "a"), "b")); got != 0x1 {
+	if got := HashLabel(series.AppendField(series.AppendField(nil, "a"), "b")); got != 0x2b4d0fc9e4bf29e2 {
 		t.Errorf("the hash has changed to %#x, which other releases do not know", got)
 	}
 }

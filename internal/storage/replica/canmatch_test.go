@@ -43,8 +43,8 @@ func TestNoTwoReplicasRuleOutASavedSeries(t *testing.T) {
 				s.flush(A, B, C)
 			}
 			p := point{fmt.Sprint("new", i), daysAgo(0)}
-			if s.save(p.with(1)); count(p.name) > 1 {
-				s.t.Fatalf("broken promise: two replicas rule out %s", p.name)
+			if s.save(p.with(1)); count(p.series) > 1 {
+				s.t.Fatalf("broken promise: two replicas rule out %s", p.series)
 			}
 		}
 	})
@@ -57,7 +57,7 @@ func TestAReplicaThatHasLostAConfirmedWriteRulesNothingOut(t *testing.T) {
 		s.start(A, B, C)
 		s.awaitReady(A, B, C)
 		s.leader()
-		if _, err := s.rulesOut(A, y.name, s.confirmed()); !errors.Is(err, errLacksConfirmed) {
+		if _, err := s.rulesOut(A, y.series, s.confirmed()); !errors.Is(err, errLacksConfirmed) {
 			s.t.Errorf("the replica answers with %v", err)
 		}
 	})
