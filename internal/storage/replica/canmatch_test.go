@@ -3,7 +3,9 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
@@ -46,6 +48,24 @@ func TestNoTwoReplicasRuleOutASavedSeries(t *testing.T) {
 			if s.save(p.with(1)); count(p.series) > 1 {
 				s.t.Fatalf("broken promise: two replicas rule out %s", p.series)
 			}
+		}
+	})
+}
+
+func TestAStoreThatIsBehindItsLogRulesNothingOut(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		_, stuck, _ := s.leader()
+		s.machines[stuck].stickStore()
+		defer s.machines[stuck].resume()
+		session, name := s.live(stuck).session.Load(), ""
+		for i := 0; session.store.Load().Applied() >= session.view.Load().Commit.Index; i++ { // until its memtables are full
+			name = fmt.Sprint(i, strings.Repeat("long", 2000))
+			s.save(point{name, daysAgo(0)}.with(1))
+			time.Sleep(time.Second)
+		}
+		if isOut, _ := s.rulesOut(stuck, name, nil); isOut {
+			s.t.Error("broken promise: a replica rules out a series that it knows to be committed")
 		}
 	})
 }

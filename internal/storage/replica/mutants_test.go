@@ -349,7 +349,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"r.Term == v.Term && ", ""},
 		"a scan ignores what was confirmed": {"TestAWriterConfirmsNothingInAHistoryThatLacksItsWrites", "scan.go",
 			"if s.lostEntry.stops(v) {", "if false {"},
-		"a filter answers without the store": {"TestNoTwoReplicasRuleOutASavedSeries", "canmatch.go",
+		"a filter answers without the store": {"TestAStoreThatIsBehindItsLogRulesNothingOut", "canmatch.go",
 			"s.awaitScannable(ctx, v, 0)", "s.store.Load(), ctx.Err()"},
 		"a filter ignores what was confirmed": {"TestAReplicaThatHasLostAConfirmedWriteRulesNothingOut", "canmatch.go",
 			"req.Confirmed.Of(r.cfg.Self.Shard)", "stream.Entry{}"},

@@ -78,7 +78,7 @@ func TestLabelFiltersKeepToTheirShareOfMemory(t *testing.T) {
 	s, m := newStore(t, Options{Memory: memory}), model{}
 	for first := 0; first < 24_000; first += 2000 {
 		saveMinute(t, s, m, first, first+2000, epoch)
-		if _, _ = mayHave(s, numbered(0)); s.Labels.Bytes() > memory/20 {
+		if rulesNothingOut(t, s, m); s.Labels.Bytes() > memory/20 {
 			t.Fatalf("the filters take %d bytes", s.Labels.Bytes())
 		}
 	}
