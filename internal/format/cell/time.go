@@ -89,6 +89,12 @@ func (p *Parser) digits(whole, fraction string) (Time, error) {
 			p.Known.dates = true
 			return packed, nil
 		}
+		// Meters log 2603201015 for 20 March 2026. As a Unix time that lies decades ahead.
+		if len(whole) == 10 && whole >= "19" && IsPackedDate("20"+whole) {
+			err := errors.New("may be a date with a year of two digits, or Unix time; " +
+				"write the year in full, or say that it is Unix time with --time-unit s")
+			return Time{}, Ambiguity{err, func(d Dialect) string { return d.TimeUnit }}
+		}
 	}
 	t, err := p.unixTime(whole, fraction)
 	p.Known.numbers = p.Known.numbers || err == nil

@@ -113,7 +113,10 @@ func (l *layout) guardFor(c *column) (guard, bool) {
 	case c.role == Label && !l.spellsOutSeries:
 		return guard{c, isFraction, "which may be an id or a reading"}, true
 	case c.role == Drop && c.words.is(remarkNames) && followsNumber:
-		return guard{c, cell.MayFollowThousands, "which may be the end of a number like 1,025.5 that lacks its quotes"}, true
+		mayEndNumber := func(text string) bool {
+			return cell.MayFollowThousands(text) || text != "" && strings.Trim(text, "0123456789") == ""
+		}
+		return guard{c, mayEndNumber, "which may be the end of a number like 1,025.5 or 41,5 that lacks its quotes"}, true
 	case !c.isOmitted() || len(c.sample) > 0 || l.allLabels != nil || c == l.stale: // the first rows have shown what it holds
 	case c.presumed:
 		return guard{c, func(text string) bool { return !l.isAbsent(text) && !isFraction(text) }, "and its name gives it no role"}, true
@@ -216,7 +219,8 @@ func (l *layout) mayTellTime(c *column) bool {
 	return !l.times.hasZone && zoneNamed(c.sample[0]) != nil
 }
 
-// numbersRows reports whether the cells are consecutive numbers, in any order. A row or two show that only from 0 or 1.
+// numbersRows reports whether the cells are consecutive numbers, in any order. Without a name they may be the ids of
+// neighbouring meters, and must begin at 0 or 1. So must a row or two.
 func numbersRows(c *column, first head) bool {
 	seen, least, greatest, ok := make(map[int]bool), math.MaxInt, 0, true
 	first.each(c, func(text string, _ int64) bool {
@@ -228,7 +232,7 @@ func numbersRows(c *column, first head) bool {
 		seen[n], least, greatest = true, min(least, n), max(greatest, n)
 		return ok
 	})
-	return ok && greatest-least+1 == len(seen) && (least == 0 || least == 1 || len(seen) > 2)
+	return ok && greatest-least+1 == len(seen) && (least == 0 || least == 1 || len(seen) > 2 && !c.unnamed)
 }
 
 // A variety sums up the numbers of a column, as far as they tell readings from ids and statuses.

@@ -24,7 +24,7 @@ func (l *layout) findZone() {
 		case offset != nil && (*offset == 0 || l.Zone == nil):
 			// Files that say UTC+1 often follow summer time all the same, so a stated zone overrules that.
 			t.namedOffset = offset
-		case l.Zone == nil && (unclear || !isReserved && len(c.words) > 1 && (c == t.clock || c == t.main && t.hasTimeOfDay)):
+		case l.Zone == nil && (unclear || !isReserved && (len(c.words) > 1 || namesOtherZone(c.header)) && (c == t.clock || c == t.main && t.hasTimeOfDay)):
 			t.needsZone = askForZone(fmt.Sprintf("the times name no zone, and the header %s may name one", list(c)), c.header)
 		}
 	}
