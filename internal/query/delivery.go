@@ -89,7 +89,11 @@ func (d *delivery) run(ctx context.Context, r *Result, req streamJob) (err error
 	defer d.runAccount.Close()
 	r.engine.own.Store(d, req.Ancestors[0])
 	defer r.engine.own.Delete(d)
-	if d.started, err = r.engine.queue.AwaitStart(ctx, len(req.Shards), req.topology.Shards, r.isInteractive); err != nil {
+	slotShards := len(req.Shards)
+	if req.isPruned { // many such queries together wake as many nodes as one of all shards
+		slotShards = req.topology.Shards
+	}
+	if d.started, err = r.engine.queue.AwaitStart(ctx, len(req.Shards), slotShards, r.isInteractive); err != nil {
 		return context.Cause(ctx)
 	}
 	defer d.started()

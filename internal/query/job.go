@@ -60,6 +60,8 @@ type streamJob struct {
 	taskBytes int64
 	// resamples says that the client computes its plan itself. The run reads the samples for that, within the plan's retention.
 	resamples bool
+	// isPruned says that the replicas' filters have chosen the shards.
+	isPruned bool
 	// ending is the client's Ending, if that applies.
 	ending func()
 }

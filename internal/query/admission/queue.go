@@ -187,13 +187,13 @@ func (q *Queue) RunBriefly(ctx context.Context, need int64, run func(context.Con
 	}
 }
 
-// AwaitStart takes a slot in which a query of so many of the cluster's shards may start, and returns the function that
-// frees it. A query of some shards takes their part of a slot. It asks isInteractive only if the query would have to wait.
-func (q *Queue) AwaitStart(ctx context.Context, shards, shardCount int, isInteractive func() bool) (started func(), err error) {
+// AwaitStart takes room for a query of so many shards to start, and returns the function that frees it. A slot has
+// room for slotShards. It asks isInteractive only if the query would have to wait.
+func (q *Queue) AwaitStart(ctx context.Context, shards, slotShards int, isInteractive func() bool) (started func(), err error) {
 	if shards <= FewShards {
 		return func() {}, nil
 	}
-	slots, part := q.bulkStarts, allShards*int64(shards)/int64(shardCount)
+	slots, part := q.bulkStarts, allShards*int64(shards)/int64(slotShards)
 	if !slots.TryAcquire(part) {
 		if isInteractive() {
 			slots = q.interactiveStarts

@@ -75,5 +75,6 @@ func (b bloom) isSparse() bool {
 			set += bits.OnesCount64(b[i][w].Load())
 		}
 	}
-	return float64(set) < usualDensity/2*8*float64(b.bytes())
+	unset := 1 - float64(set)/float64(8*b.bytes())
+	return 1-unset*unset <= usualDensity
 }
