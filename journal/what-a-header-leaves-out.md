@@ -22,7 +22,9 @@ The list is now of what does *not* matter (`mapping/unsaved.go`). Each cell of a
 
 None of the 1,292 recorded tables gives other samples, or is refused as a first file. A feed's second file needs a flag if it has an unusual name for the time, an empty column with an unknown name, a unit that its column's name lacks, or columns like `kWh_1` with no label that says `kwh`.
 
-`--label __name__=power` on a lone column `kw` is a statement, and the last release's help shows it, so a nightly job with it must keep working. By the argument above, the same flag on `kvar` is then believed too. That holds only for new samples: before `--replace` overwrites a value, the column must be named. An empty column among columns of meters, as in `time,Oslo,Bergen`, is taken for a silent meter.
+`--label __name__=power` on a lone column `kw` is a statement, and the last release's help shows it, so a nightly job with it must keep working. By the argument above, the same flag on `kvar` is then believed too. That holds only for new samples: before `--replace` overwrites a value, the column must be named. An empty column beside two or more columns of meters, as in `time,Oslo,Bergen,Bodø`, is taken for a silent meter.
+
+The first list had `p` and `q` as plain words for periods and quarters, and ignored signs. The tester pointed out that on a grid those are active and reactive power, and that `kWh+` is not `kWh-`. Both now count.
 
 A first draft asked about empty columns in Parquet too. A test with an all-null partition showed that typed files have no remarks in their headers.
 

@@ -42,7 +42,7 @@ func newBackup(in *input, m *files.Manifest, times span) (*backup, error) {
 	m = cmp.Or(m, &files.Manifest{
 		Query: files.Query{Match: []string{"*"}, Start: series.MinTime, End: series.MaxTime}, WholeFrom: new(series.MinTime),
 	})
-	if m.Query.Step != 0 || m.Query.PromQL != "" {
+	if m.Query.HasSteps() || m.Query.PromQL != "" {
 		return nil, nil
 	}
 	b := &backup{input: in, manifest: m, span: times, mayBeEdited: m.History != nil && m.History.MayBeEdited()}

@@ -23,7 +23,7 @@ var (
 		"utc gmt local zone offset start starting begin beginning end ending from interval period slot half quarter " +
 		"read reading measured measurement recorded observed sample event created logged settlement trading delivery " +
 		"value status quality flag unnamed index datum zeit stempel punkt uhr stunde dato tid fecha hora heure")
-	shortPlainWords = strings.Fields("t ts dt ds at of on to s ms us ns h hh hr he hb mm ss dd yy yyyy p q sp am pm tz " +
+	shortPlainWords = strings.Fields("t ts dt ds at of on to s ms us ns h hh hr he hb mm ss dd yy yyyy sp am pm tz " +
 		"cet cest eet eest bst est edt cst cdt mst mdt pst pdt aest")
 
 	joinedPlainWords = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^((` + strings.Join(plainWords, "|") + `)s?)+$`) })
@@ -35,10 +35,18 @@ func (n name) isPlain() bool {
 	})
 }
 
+// Signs tell imported energy from exported, as in kWh+ and -A. A dash between two words or two spaces is none.
+var plusSign, minusSign = regexp.MustCompile(`\+`), regexp.MustCompile(`(^|[^\pL\pN])[-−]([\pL\pN])|([\pL\pN])[-−]($|[^\pL\pN])`)
+
+// signedNameOf is nameOf with a word for each sign.
+func signedNameOf(text string) name {
+	return nameOf(minusSign.ReplaceAllString(plusSign.ReplaceAllString(text, " plus "), "$1$3 minus $2$4"))
+}
+
 // within reports whether one of the texts has all the words of n.
 func (n name) within(texts ...string) bool {
 	return slices.ContainsFunc(texts, func(text string) bool {
-		words := append(nameOf(text), nameOf(text).joined())
+		words := append(signedNameOf(text), signedNameOf(text).joined())
 		return !slices.ContainsFunc(n, func(word string) bool { return !slices.Contains(words, word) })
 	})
 }
@@ -54,10 +62,10 @@ func (l *layout) findUnsaved(first head, unitRows [][]string) (texts []string) {
 	}
 	for _, row := range unitRows {
 		for i, text := range row {
-			if i < len(l.columns) && (l.columns[i].role.isTime() || l.columns[i].role == Drop || nameOf(text).within(l.columns[i].name)) {
+			if i < len(l.columns) && (l.columns[i].role.isTime() || l.columns[i].role == Drop || signedNameOf(text).within(l.columns[i].name)) {
 				continue
 			}
-			if unit := nameOf(text); !unit.isPlain() && !l.saves(unit) && !unit.is([]string{"unit"}, "s") {
+			if unit := signedNameOf(text); !unit.isPlain() && !l.saves(unit) && !unit.is([]string{"unit"}, "s") {
 				texts = append(texts, text)
 			}
 		}
@@ -77,16 +85,23 @@ func (l *layout) saves(n name) bool {
 
 // isIdle reports whether a column has nothing but its name, and that name is not like those of the table's other columns.
 func (l *layout) isIdle(c *column, first head) bool {
-	if !l.isCSV() || len(c.sample) > 0 || c.role != "" && c.role != Reading || c.isReserved() || c.words.endsIn(unitNames) && !l.standsApart(c) {
+	if !l.isCSV() || len(c.sample) > 0 || c.role != "" && c.role != Reading || c.isReserved() {
 		return false
 	}
 	isEmpty := true
 	first.each(c, func(text string, _ int64) bool { isEmpty = !cell.IsNumber(text); return isEmpty })
-	// In a sheet with a column for each meter, one meter may be silent.
-	isSibling := func(other *column) bool {
-		return len(other.sample) > 0 && (other.presumed || !other.words.endsIn(unitNames) && !other.words.isValue())
+	return isEmpty && (l.standsApart(c) || !l.isSilentReading(c))
+}
+
+// isSilentReading recognises an empty column with a name like export_kw, or one that ends as another reading's does,
+// or one in a sheet that has a column for each of several meters.
+func (l *layout) isSilentReading(c *column) bool {
+	filled := filter(l.values, func(other *column) bool { return len(other.sample) > 0 })
+	if c.words.endsIn(unitNames) {
+		endsAlike := func(other *column) bool { return other.words.endsIn(c.words[len(c.words)-1:]) && len(other.words) > 1 }
+		return !strings.Contains(c.header, " ") || slices.ContainsFunc(filled, endsAlike)
 	}
-	return isEmpty && (l.standsApart(c) || !slices.ContainsFunc(l.values, isSibling))
+	return len(filter(filled, func(other *column) bool { return !other.words.endsIn(unitNames) })) > 1
 }
 
 // standsApart recognises a remark in the header's row, as in "time,kw,,Meter: 4711".
@@ -105,6 +120,20 @@ type LostName struct {
 	BarsReplacing bool
 }
 
+// wordsAroundSlot returns the words of a header like "kWh+ 00:30", without its time of day or its number.
+func wordsAroundSlot(header string) name {
+	header = dottedHalf.ReplaceAllString(header, "${1}m")
+	parts := clockInName().FindStringSubmatch(header)
+	if parts == nil {
+		parts = numberInName().FindStringSubmatch(header)
+	}
+	if parts == nil {
+		return nil
+	}
+	words := signedNameOf(parts[1] + "0" + parts[len(parts)-1]) // the dash of kWh-1 is no sign
+	return strings.FieldsFunc(strings.Join(words, " "), func(r rune) bool { return !unicode.IsLetter(r) })
+}
+
 // lostName takes whether a label names the series.
 func (l *layout) lostName(isNamed bool) (lost LostName) {
 	var words name
@@ -113,10 +142,10 @@ func (l *layout) lostName(isNamed bool) (lost LostName) {
 	case isSettled:
 		return LostName{}
 	case l.slots != nil && (!l.FromFile || !l.states(func(role Role) bool { return role == Clock })):
-		lost.Name = strings.TrimRight(stemOf(l.values[0]), ":#")
-		words = nameOf(strings.Join(strings.FieldsFunc(l.values[0].header, unicode.IsDigit), " "))
+		words = wordsAroundSlot(l.values[0].header)
+		lost.Name = words.joined()
 	case l.slots == nil && (isNamed || l.drops(metricName)) && !l.namesColumns && !nameOf(l.values[0].name).isValue():
-		lost.Name, words, isStated = strings.ToLower(l.values[0].name), nameOf(l.values[0].name), l.values[0].stated
+		lost.Name, words, isStated = strings.ToLower(l.values[0].name), signedNameOf(l.values[0].name), l.values[0].stated
 	}
 	if !isStated && !l.drops(metricName) && !words.isPlain() && !l.saves(words) {
 		lost.BarsJoining, lost.BarsReplacing = !isNamed, true

@@ -66,6 +66,10 @@ func TestNothingInAHeaderThatTellsRunsApartIsLeftOut(t *testing.T) {
 	c, user := up(t, 1), importer{T: t}
 	for name, test := range map[string]struct{ table, first, second, flags string }{
 		"periods": {"date,%s_1|%s,1.5", "kWh", "kvarh", "--period 30m --clock-column FIRST_1"},
+		"pq":      {"date,%s1|%s,1.5", "P", "Q", "--period 1h --clock-column FIRST1"},
+		"signs":   {"date,kWh%s 1|%s,1.5", "+", "-", "--period 1h --clock-column 'kWhFIRST 1' --label unit=kwh"},
+		"voltage": {"time,kw,%s 22 kV|%s,1.5,", "Oslo", "Bergen", ""},
+		"foreign": {"time,Wirkleistung,%s|%s,1.5,", "Nord", "Süd", ""},
 		"clocks":  {"date,%s 06:00|%s,1.5", "North", "South", "--clock-column 'FIRST 06:00'"},
 		"corner":  {"%s,kw|%s,1.5", "North", "South", ""},
 		"zoned":   {"%s time,kw|%s 00:00Z,1.5", "East", "West", ""},
@@ -115,7 +119,8 @@ func TestAnOrdinaryFeedsNextFileNeedsNoFlag(t *testing.T) {
 		{",kw|%s,1.5", ""},
 		{"Relevé,kw|%s,1.5", "--time-column Relevé"},
 		{"time,kw,kvar,status,comment,|%s,1.5,,,,", ""},
-		{"time,Oslo,Bergen|%s,1.5,", ""},
+		{"time,Oslo,Bergen,Bodø|%s,1.5,2.5,", ""},
+		{"time,Active Power,Reactive Power,export_kw|%s,1.5,,", ""},
 		{"time,kw|UTC,kW|%s,1.5", "--skip-untimed"},
 		{"time,kw|%s,1.5", "--label __name__=power"},
 		{"date,HE01|%s,1.5", "--clock-column HE01"},
