@@ -26,9 +26,13 @@ type Query struct {
 
 	// Step, if set, replaces the raw samples by points at Start + i×Step. Each is
 	// what PromQL gives there, or, with Agg (min, max, avg, sum, count or last),
-	// that function of the samples up to the next point.
+	// that function of the samples up to the next point. The Agg twa is the
+	// time-weighted mean, in which a sample holds until the next, for up to Lookback.
 	Step time.Duration
 	Agg  string
+	// Months, in place of Step, makes each step of Agg so many months of Zone's calendar: 1, or 12 for years.
+	// Start must begin a month there.
+	Months int
 	// Zone, such as Europe/Oslo, makes a Step of whole days follow that zone's calendar, as this machine's tzdata has it.
 	// The days begin at Start's time of day there, or at midnight if there is no Start.
 	Zone string
@@ -158,12 +162,20 @@ func (q Query) request() (fetch.Query, error) {
 	if q.Step%time.Millisecond != 0 || q.Lookback%time.Millisecond != 0 {
 		return request, fmt.Errorf("the step %v or the look-back %v is not a whole number of milliseconds", q.Step, q.Lookback)
 	}
+	if q.Months != 0 {
+		if q.Step != 0 || q.Months < 0 || q.Months > calendar.MaxMonths {
+			return request, fmt.Errorf("a step of months takes no Step, and from 1 to %d Months", calendar.MaxMonths)
+		}
+		request.Months, request.Step = q.Months, int64(q.Months)*calendar.MeanMonth
+	}
 	if request.Start == series.MinTime {
 		zone, err := calendar.Load(request.Zone, request.ZoneRules)
 		if err != nil {
 			return request, fmt.Errorf("the zone: %w", err)
 		}
-		request.Start = zone.FirstStep(request.Start, request.Step)
+		if request.Start = zone.FirstStep(series.MinTime, request.Step); q.Months != 0 {
+			request.Start = zone.FirstYear(series.MinTime)
+		}
 	}
 	if q.ShardWait != 0 {
 		request.ShardWait = &q.ShardWait

@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	dayPlaceholder  = "{day}"
 	partPlaceholder = "{part}"
 	maxLast         = 10_000
 )
@@ -44,7 +43,7 @@ func newExportCommand() *cobra.Command {
 	var c exportCommand
 	cmd := &cobra.Command{
 		Use: "export --server URL (--match SELECTOR | --query EXPR --step D) " +
-			"(--day DATE | --start T --end T | --all-time) [--out PATH]",
+			"(--day DATE | --month MONTH | --start T --end T | --all-time) [--out PATH]",
 		Short: "Export series, and verify every sample",
 		Long: `Export series, and verify every sample.
 
@@ -54,6 +53,7 @@ it is partial. The output has its final name only once it is verified.`,
 		Example: `  sluice export --server $URL --match '{plan="p07"}' --day yesterday --tz Europe/Oslo --out night/{day} --resume
   sluice export --server $URL --match '{plan="p07"}' --day yesterday --last 14 --if-changed --out s3://lake/night/{day} --in-cluster
   sluice export --server $URL --match grid_volts --day 2027-01-03 --step 1h --agg max --out peaks.csv.gz
+  sluice export --server $URL --match kwh --year last --tz Europe/Oslo --step 1mo --agg sum --out energy.csv
 ` + queryExample + `
   sluice export --server $URL --match '{plan="p07"}' --day yesterday --plan job.json --parts 8
   sluice export --server $URL --plan job.json --part 3 --out parts/{part}`,
@@ -68,7 +68,7 @@ it is partial. The output has its final name only once it is verified.`,
 		"one of "+strings.Join(export.Formats(), ", ")+
 			" (default: --out's extension, else parquet; ndjson on standard output)")
 	flags.StringVar(&job.Out, "out", "",
-		"`path` or s3://BUCKET/KEY of the file, or of the folder for parquet; {day} is the date of --day, and {part} the number of --part "+
+		"`path` or s3://BUCKET/KEY of the file, or of the folder for parquet; {day}, {month} and {year} are those of the range, and {part} the number of --part "+
 			"(default: standard output)")
 	flags.BoolVar(&job.InCluster, "in-cluster", false,
 		"have the query servers write the parquet files to --out s3://...")
@@ -85,7 +85,7 @@ it is partial. The output has its final name only once it is verified.`,
 	flags.BoolVar(&job.Resume, "resume", false, "go on from an unfinished run of the same command, if there is one")
 	flags.BoolVar(&job.IfChanged, "if-changed", false,
 		"write nothing if --out holds this export and the cluster still agrees with it; else write its stale files again")
-	flags.IntVar(&c.last, "last", 1, "export this `number` of days that end with --day, each to its own {day} in --out")
+	flags.IntVar(&c.last, "last", 1, "export this `number` of days, months or years that end with the one given, each to its own path")
 	registerMinimum(cmd, &job.Minimum, "fail, and publish nothing,")
 	flags.BoolVar(&job.Overwrite, "overwrite", false,
 		"replace an export of another cluster or query, of a longer range of time, or from before a loss of data")
@@ -168,6 +168,7 @@ func exportUsage(cmd *cobra.Command, err error) error {
 func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 	given := cmd.Flags().Changed
 	c.job.Query.AllowPartial = c.job.Query.AllowPartial || c.job.Query.AllowUnconfirmed
+	unit, period := c.query.times.period()
 	switch {
 	case len(args) > 0:
 		return usagef("%q belongs to no flag; a selector goes after --match, in quotes", args[0])
@@ -186,8 +187,8 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 		return usagef("--out is empty; for standard output, leave it out or give -")
 	case c.last < 1 || c.last > maxLast:
 		return usagef("--last must be from 1 to %d", maxLast)
-	case given("last") && (!given("day") || !strings.Contains(c.job.Out, dayPlaceholder) || given("plan") || c.estimate):
-		return usagef("--last needs --day, and %s in --out, and takes no --plan or --estimate", dayPlaceholder)
+	case given("last") && (period == "" || !unit.tellsApart(c.job.Out) || given("plan") || c.estimate):
+		return usagef("--last needs --%s, and %s in --out, and takes no --plan or --estimate", unit.name, unit.placeholder())
 	case c.job.IfChanged && (given("parts") || c.estimate):
 		return usagef("--if-changed takes no --parts or --estimate, which export nothing")
 	case given("part"):
@@ -227,15 +228,17 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 // readEarlierDays makes the other jobs of --last. undated still has the placeholders in its paths.
 func (c *exportCommand) readEarlierDays(given func(flag string) bool, undated export.Job) (err error) {
 	newest, _ := parseDate(c.day, time.Time{})
+	unit, _ := c.query.times.period()
 	for back := 1; back < c.last; back++ {
 		job, query := c.job, c.query
-		query.times.day = newest.AddDate(0, 0, -back).Format(time.DateOnly)
+		first := unit.add(newest, -back)
+		query.times.setPeriod(first)
 		if job.Query, err = query.resolve(given, time.Now()); err != nil {
 			return err
 		}
 		job.Query.ShardWait = c.job.Query.ShardWait
-		job.Out = strings.ReplaceAll(undated.Out, dayPlaceholder, query.times.day)
-		job.Derived = c.derived.of(query.times.day)
+		job.Out = fillDate(undated.Out, first.Format(time.DateOnly))
+		job.Derived = c.derived.of(first.Format(time.DateOnly))
 		c.earlierDays = append(c.earlierDays, job)
 	}
 	return nil
@@ -248,9 +251,9 @@ func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
 		return err
 	}
 	c.day, c.job.DateZone = c.query.date(), c.query.dateZone()
-	if c.day != "" && c.query.times.day != "today" && c.job.Query.End >= now.UnixMilli() && !c.estimate {
-		return usagef("--day: %s has not ended, and an export of it would pass for the whole day; "+
-			"--day today gives what there is so far", c.day)
+	if unit, text := c.query.times.period(); c.day != "" && text != unit.present && c.job.Query.End >= now.UnixMilli() && !c.estimate {
+		return usagef("--%s: %s has not ended, and an export of it would pass for the whole %[1]s; "+
+			"--%[1]s %[3]s gives what there is so far", unit.name, text, unit.present)
 	}
 	c.plan, err = c.expandPath("plan", c.plan)
 	return err
@@ -265,13 +268,13 @@ func (c *exportCommand) expandPath(flag, path string) (string, error) {
 	if err != nil {
 		return "", usagef("--%s: %v", flag, err)
 	}
-	if c.day == "" && strings.Contains(path, dayPlaceholder) {
-		return "", usagef("%s in --%s needs --day", dayPlaceholder, flag)
+	if c.day == "" && isDated(path) {
+		return "", usagef("{day} in --%s needs --day, and {month} or {year} needs --month or --year", flag)
 	}
 	if !c.isPart && strings.Contains(path, partPlaceholder) {
 		return "", usagef("%s in --%s needs --part", partPlaceholder, flag)
 	}
-	return strings.NewReplacer(dayPlaceholder, c.day, partPlaceholder, strconv.Itoa(c.part)).Replace(path), nil
+	return strings.ReplaceAll(fillDate(path, c.day), partPlaceholder, strconv.Itoa(c.part)), nil
 }
 
 func (c *exportCommand) chooseFormat() {

@@ -21,7 +21,7 @@ type derivedFlags struct {
 
 func (f *derivedFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.table, "table", "",
-		"also commit each --day to the Iceberg table at this `path` or s3://BUCKET/PREFIX; timestamps are then in microseconds")
+		"also commit each --day, --month or --year to the Iceberg table at this `path` or s3://BUCKET/PREFIX; timestamps are then in microseconds")
 	flags.StringVar(&f.keep, "table-keep", "",
 		"the `duration` for which the table keeps a snapshot that a commit has replaced, and its files (default: as before, at first "+
 			model.Duration(lake.DefaultKeep).String()+")")
@@ -32,7 +32,7 @@ func (f *derivedFlags) register(flags *pflag.FlagSet) {
 // prepareDerived checks those flags, and gives c.job what they ask for.
 func (c *exportCommand) prepareDerived(given func(flag string) bool) error {
 	f := &c.derived
-	isDated := func(path string) bool { return strings.Contains(path, dayPlaceholder) }
+	unit, _ := c.query.times.period()
 	switch {
 	case given("table") && f.table == "" || given("series-out") && f.seriesOut == "":
 		return usagef("--table and --series-out need a path")
@@ -41,9 +41,9 @@ func (c *exportCommand) prepareDerived(given func(flag string) bool) error {
 	case (f.table != "" || f.seriesOut != "") && given("parts"):
 		return usagef("--parts only writes the plan, and takes no --table or --series-out")
 	case f.table != "" && (isDated(f.table) || isDated(f.seriesOut)):
-		return usagef("a table holds all days, so with --table neither it nor --series-out takes %s", dayPlaceholder)
-	case f.table == "" && f.seriesOut != "" && c.last > 1 && !isDated(f.seriesOut):
-		return usagef("--last needs %s in --series-out, or else --table", dayPlaceholder)
+		return usagef("a table holds all days, so with --table neither it nor --series-out takes %s", unit.placeholder())
+	case f.table == "" && f.seriesOut != "" && c.last > 1 && !unit.tellsApart(f.seriesOut):
+		return usagef("--last needs %s in --series-out, or else --table", unit.placeholder())
 	}
 	if err := c.checkOwnList(); err != nil {
 		return err
@@ -79,5 +79,5 @@ func (c *exportCommand) checkOwnList() error {
 }
 
 func (f *derivedFlags) of(day string) export.Derived {
-	return export.Derived{Table: f.table, SeriesOut: strings.ReplaceAll(f.seriesOut, dayPlaceholder, day), Date: day, Lake: &f.lake}
+	return export.Derived{Table: f.table, SeriesOut: fillDate(f.seriesOut, day), Date: day, Lake: &f.lake}
 }

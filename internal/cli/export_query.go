@@ -26,7 +26,7 @@ type queryFlags struct {
 // queryFlagNames lists the flags of a queryFlags.
 func queryFlagNames() []string {
 	return []string{
-		"match", "query", "start", "end", "day", "all-time", "tz", "step", "agg", "lookback", "shards", "shard-count",
+		"match", "query", "start", "end", "day", "month", "year", "all-time", "tz", "step", "agg", "lookback", "shards", "shard-count",
 		"after", "after-time", "through",
 	}
 }
@@ -50,18 +50,18 @@ func (f *queryFlags) resolve(given func(flag string) bool, now time.Time) (fetch
 		return fetch.Query{}, err
 	}
 	f.Match, f.PromQL, f.Start, f.End = f.match, req.PromQL, req.Start, req.End
-	f.Step, f.Agg, f.Lookback = req.Step, string(req.Agg), req.Lookback
+	f.Step, f.Months, f.Agg, f.Lookback = req.Step, req.Months, string(req.Agg), req.Lookback
 	f.Zone, f.ZoneRules = req.Zone, req.ZoneRules
 	err = f.readKeyRange(given("after-time"))
 	return f.Query, err
 }
 
-// date returns the date that --day stands for, once f is resolved. It is empty without --day.
+// date returns the first date of --day, --month or --year, once f is resolved. It is empty without those.
 func (f *queryFlags) date() string { return f.times.date(f.Start) }
 
 // dateZone returns the time zone of the range, if a date bounds it.
 func (f *queryFlags) dateZone() string {
-	for _, text := range []string{f.times.day, f.times.start, f.times.end} {
+	for _, text := range []string{f.date(), f.times.start, f.times.end} {
 		if _, isDate := parseDate(text, time.Time{}); isDate {
 			return cmp.Or(f.times.zone, "UTC")
 		}

@@ -60,7 +60,7 @@ Exit status: 0 complete, 1 failed or some samples refused, 2 wrong usage,
 
 func (f *restoreFlags) resolve(cmd *cobra.Command) (err error) {
 	// An unset variable in a script must not widen a restore, which revives deleted samples.
-	for _, name := range []string{"as-of", "backup", "day", "start", "end"} {
+	for _, name := range []string{"as-of", "backup", "day", "month", "year", "start", "end"} {
 		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
 			return usagef("--%s is empty", name)
 		}

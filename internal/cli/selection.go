@@ -27,11 +27,11 @@ func (f *selectionFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringArrayVar(&f.match, "match", nil, "PromQL series `selector`; repeat it for the union")
 	flags.StringVar(&f.query, "query", "", "PromQL `expression` to evaluate at each --step, in place of --match")
-	flags.StringVar(&f.step, "step", "", "give a point every `duration`, such as 60s, in place of the raw samples")
+	flags.StringVar(&f.step, "step", "", "give a point every `duration`, such as 60s, in place of the raw samples; with --agg also 1mo or 1y of the calendar")
 	flags.StringVar(&f.agg, "agg", "",
-		"combine each step's samples with this `function`: min, max, avg, sum, count or last")
+		"combine each step's samples with this `function`: min, max, avg, sum, count, last, or twa for the time-weighted mean")
 	flags.StringVar(&f.lookback, "lookback", "",
-		"how far a step looks back for a series' newest sample, a `duration` (default: the cluster's, or 5m)")
+		"how far a step looks back for a series' newest sample, and how long twa holds one, a `duration` (default: the cluster's, or 5m)")
 }
 
 // request returns what the flags describe. Its errors are mistakes of usage.
@@ -46,8 +46,11 @@ func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.Q
 	if req.Start, req.End, err = f.times.resolve(now); err != nil {
 		return req, err
 	}
-	if req.Step, err = parseMillis("step", f.step); err != nil {
-		return req, err
+	inYears := false
+	if f.step != "" {
+		if inYears, err = params.ParseStep(f.step, &req); err != nil {
+			return req, usagef("--step: %v", err)
+		}
 	}
 	if req.Lookback, err = parseMillis("lookback", f.lookback); err != nil {
 		return req, err
@@ -61,7 +64,9 @@ func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.Q
 	if err := f.followCalendar(&req, hasDays); err != nil {
 		return req, err
 	}
-	err = params.CheckExport(req)
+	if err = params.CheckFirstMonth(req, inYears); err == nil {
+		err = params.CheckExport(req)
+	}
 	if _, isCut := errors.AsType[params.CutStepError](err); isCut && f.isOneOfDays && calendar.Day%req.Step == 0 {
 		return req, nil
 	} else if err != nil {
@@ -72,7 +77,7 @@ func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.Q
 
 // followCalendar gives req a Zone if that changes its steps, or the days that its query has.
 func (f *selectionFlags) followCalendar(req *stream.Query, hasDays bool) error {
-	if isDaily := req.Step != 0 && req.Step%calendar.Day == 0; !isDaily && !hasDays {
+	if isDaily := req.Step != 0 && req.Step%calendar.Day == 0; !isDaily && !hasDays && req.Months == 0 {
 		return nil
 	}
 	zone, err := calendar.Load(f.times.zone, "")
@@ -81,7 +86,9 @@ func (f *selectionFlags) followCalendar(req *stream.Query, hasDays bool) error {
 	}
 	if zone != nil {
 		req.Zone, req.ZoneRules = f.times.zone, zone.Rules()
-		if f.times.allTime {
+		if f.times.allTime && req.Months != 0 {
+			req.Start = zone.FirstYear(req.Start)
+		} else if f.times.allTime {
 			req.Start = zone.FirstStep(req.Start, req.Step)
 		}
 	}

@@ -15,8 +15,9 @@ import (
 
 // rangeFlags are the flags that give a range of time.
 type rangeFlags struct {
-	start, end, day, zone string
-	allTime               bool
+	start, end, zone string
+	day, month, year string
+	allTime          bool
 }
 
 func (f *rangeFlags) register(cmd *cobra.Command) {
@@ -26,8 +27,10 @@ func (f *rangeFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.end, "end", "", "last `time`, inclusive; a date includes the whole day")
 	flags.StringVar(&f.day, "day", "",
 		"a `date` such as 2027-01-03, yesterday or today: from midnight up to, but without, the next")
+	flags.StringVar(&f.month, "month", "", "a `month` of the calendar, such as 2026-03, last or this")
+	flags.StringVar(&f.year, "year", "", "a `year` of the calendar, such as 2026, last or this")
 	flags.BoolVar(&f.allTime, "all-time", false, "all the time that the cluster keeps")
-	flags.StringVar(&f.zone, "tz", "", "time `zone` of dates and of whole days in steps and queries, such as Europe/Oslo (default UTC)")
+	flags.StringVar(&f.zone, "tz", "", "time `zone` of dates, and of whole days and months in steps and queries, such as Europe/Oslo (default UTC)")
 }
 
 func (f *rangeFlags) given() bool { return *f != rangeFlags{} }
@@ -44,15 +47,16 @@ func (f *rangeFlags) resolve(now time.Time) (start, end int64, err error) {
 	}
 	now = now.In(location)
 	bounded := f.start != "" || f.end != ""
+	unit, text := f.period()
 	switch {
-	case f.day != "" && bounded, f.allTime && (bounded || f.day != ""):
-		return 0, 0, usagef("give either --day, or --start and --end, or --all-time")
+	case text != "" && bounded, f.allTime && (bounded || text != ""), text != f.day+f.month+f.year:
+		return 0, 0, usagef("give either --day, or --start and --end, or --all-time, or --month, or --year")
 	case f.allTime:
 		return series.MinTime, series.MaxTime, nil
-	case f.day != "":
-		return f.resolveDay(now, zone)
+	case text != "":
+		return unit.resolve(text, now, zone)
 	case f.start == "" || f.end == "":
-		return 0, 0, usagef("a range is needed: --day, or --start and --end, or --all-time")
+		return 0, 0, usagef("a range is needed: --day, or --start and --end, or --all-time, or --month, or --year")
 	}
 	start, _, err = parseTime(f.start, now, zone)
 	if err != nil {
@@ -68,22 +72,27 @@ func (f *rangeFlags) resolve(now time.Time) (start, end int64, err error) {
 	return start, end, nil
 }
 
-func (f *rangeFlags) resolveDay(now time.Time, zone *calendar.Zone) (start, end int64, err error) {
-	date, ok := parseDate(f.day, now)
-	if !ok {
-		return 0, 0, usagef("--day: %q is not yesterday, today or a date such as 2027-01-03", f.day)
+// period returns which of --day, --month and --year is given, and its value, which is empty if none is.
+func (f *rangeFlags) period() (periodUnit, string) {
+	switch {
+	case f.month != "":
+		return monthUnit, f.month
+	case f.year != "":
+		return yearUnit, f.year
 	}
-	start, end = dayRange(date, zone)
-	if end < start {
-		return 0, 0, usagef("--day: %s skipped %s", f.zone, f.day)
-	}
-	return start, end, nil
+	return dayUnit, f.day
 }
 
-// date returns the date that --day stands for, given the start that resolve returned. It is empty without --day.
+// setPeriod makes the flag that is given name another period, by its first date.
+func (f *rangeFlags) setPeriod(first time.Time) {
+	unit, _ := f.period()
+	*map[periodUnit]*string{dayUnit: &f.day, monthUnit: &f.month, yearUnit: &f.year}[unit] = first.Format(unit.layout)
+}
+
+// date returns the first date of --day, --month or --year, given the start that resolve returned. It is empty without those.
 func (f *rangeFlags) date(start int64) string {
 	location, err := time.LoadLocation(f.zone)
-	if f.day == "" || err != nil {
+	if _, text := f.period(); text == "" || err != nil {
 		return ""
 	}
 	return time.UnixMilli(start).In(location).Format(time.DateOnly)
@@ -92,7 +101,7 @@ func (f *rangeFlags) date(start int64) string {
 // parseTime returns the first and the last millisecond of what text names: a day in zone, which is now's, or an instant.
 func parseTime(text string, now time.Time, zone *calendar.Zone) (first, last int64, err error) {
 	if date, ok := parseDate(text, now); ok {
-		first, last = dayRange(date, zone)
+		first, last = dayUnit.times(date, zone)
 		return first, last, nil
 	}
 	if text == "now" {
@@ -112,22 +121,4 @@ func parseTime(text string, now time.Time, zone *calendar.Zone) (first, last int
 }
 
 // parseDate returns the date that text names, as a midnight in UTC.
-func parseDate(text string, now time.Time) (date time.Time, ok bool) {
-	switch text {
-	case "today":
-		return dateOf(now), true
-	case "yesterday":
-		return dateOf(now).AddDate(0, 0, -1), true
-	}
-	date, err := time.Parse(time.DateOnly, text)
-	return date, err == nil
-}
-
-func dayRange(date time.Time, zone *calendar.Zone) (first, last int64) {
-	return zone.Reaches(date.UnixMilli()), zone.Reaches(date.UnixMilli()+calendar.Day) - 1
-}
-
-// dateOf returns the date on t's clock, as a midnight in UTC.
-func dateOf(t time.Time) time.Time {
-	return time.Date(t.Year(), t.Month(), t.Day(), 0, 0, 0, 0, time.UTC)
-}
+func parseDate(text string, now time.Time) (date time.Time, ok bool) { return dayUnit.parse(text, now) }

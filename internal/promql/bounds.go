@@ -9,7 +9,7 @@ import (
 )
 
 // followsCalendar reports whether the steps' ranges may differ in length, or in how far apart they are.
-func (w *window) followsCalendar() bool { return w.Zone != nil || w.Grid.Zone != nil && w.At == nil }
+func (w *window) followsCalendar() bool { return w.Zone != nil || !w.Grid.AreEven() && w.At == nil }
 
 // mayGoBack reports whether a step's range can lie before that of an earlier step.
 // When the clocks go back, "this time yesterday" does too.
@@ -17,7 +17,7 @@ func (w *window) mayGoBack() bool { return w.Zone != nil && w.At == nil && w.Gri
 
 // isDisjoint reports whether no two steps' ranges overlap.
 func (w *window) isDisjoint() bool {
-	isSure := !w.followsCalendar() || w.Zone == nil && w.Range%calendar.Day == 0
+	isSure := !w.followsCalendar() || w.Zone == nil && w.Range%calendar.Day == 0 || w.Grid.Months != 0
 	return w.Grid.Steps == 1 || w.At == nil && w.Range <= w.Grid.Step && isSure
 }
 
@@ -26,6 +26,8 @@ func (w *window) bounds(step int) (start, end int64) {
 	switch g := w.Grid; {
 	case w.At != nil:
 		return w.boundsAt(*w.At)
+	case g.Months != 0: // only an aggregate of each step has these
+		return g.Time(step) - 1, g.Time(step+1) - 1
 	case g.Zone != nil:
 		return w.boundsIn(g.Zone, g.Start, int64(step)*g.Step/calendar.Day)
 	}
@@ -57,7 +59,7 @@ func (w *window) end(step int) int64 {
 func (w *window) reach(step int) (start, end int64) { return w.widen(w.bounds(step)) }
 
 func (w *window) widen(start, end int64) (_, _ int64) {
-	if w.Anchored || w.Smoothed {
+	if w.Anchored || w.Smoothed || w.Function == timeWeighted {
 		start -= w.Lookback
 	}
 	if w.Smoothed {

@@ -72,7 +72,7 @@ func isBlank(values []float64) bool {
 
 // appendPoints appends the points of values, which begin at the step first.
 func (g grid) appendPoints(points *chunk.Samples, first int, values []float64) {
-	if g.Zone != nil {
+	if !g.AreEven() {
 		for i, v := range values {
 			if !isAbsent(v) {
 				points.Append(g.Time(first+i), v)

@@ -32,6 +32,8 @@ func (s *slider) chooseKernel() {
 	switch op, isTotal := totals[s.Function]; {
 	case s.Function == selectValue:
 		s.kernel = newestValues
+	case s.Function == timeWeighted:
+		s.weigher = &weigher{slider: s}
 	case s.Function == selectTime:
 		s.kernel = stepFunc(newestTime).kernel
 	case s.Function == selectSmoothed:

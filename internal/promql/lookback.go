@@ -143,6 +143,11 @@ func (p *Plan) ExportWarnings() []string {
 	if p == nil || p.SparseInterval() == 0 {
 		return nil
 	}
+	if p.isTimeWeighted {
+		return []string{fmt.Sprintf("the means of matching series leave out some of the time: most of their samples "+
+			"lie %v or more apart, and each holds for only %v; set --lookback (lookback_delta) to their longest silence",
+			model.Duration(p.SparseInterval()), model.Duration(milliseconds(p.lookback)))}
+	}
 	return []string{fmt.Sprintf("matching series are left out at some or all steps: their samples "+
 		"lie %v or more apart, and a step looks back only %v; set --lookback (lookback_delta) to their interval",
 		model.Duration(p.SparseInterval()), model.Duration(milliseconds(p.lookback)))}

@@ -54,6 +54,7 @@ type Plan struct {
 	allowsPartial  bool
 	combines       bool
 	usesZone       bool
+	isTimeWeighted bool
 
 	// origins has one for each selector, until they are verified. recompile then takes into account what differs.
 	origins   []*origin
@@ -88,7 +89,7 @@ func Compile(req stream.Query) (*Plan, error) {
 	if req.PromQL == "" {
 		compile = plan.compileStep
 	}
-	if err := compile(req, calendar.NewTicks(req.Start, req.Step, plan.Zone)); err != nil {
+	if err := compile(req, req.Ticks(plan.Zone)); err != nil {
 		return nil, err
 	}
 	plan.combines = plan.result.stage == nil || plan.scalarSteps > 0
@@ -153,7 +154,7 @@ func (c *compiler) query(expr parser.Expr, g grid, isInstant bool) {
 // compileStep plans the points of req's series at a fixed step. With Agg, the point at t is that
 // function of the samples in [t, t+step). Without, it is what the selector gives in PromQL.
 func (p *Plan) compileStep(req stream.Query, ticks calendar.Ticks) error {
-	if ticks.Zone == nil {
+	if ticks.AreEven() {
 		// Every step beyond the range gives the same points, and this one cannot overflow.
 		ticks.Step = min(ticks.Step, req.End-req.Start+1)
 	}
@@ -161,6 +162,9 @@ func (p *Plan) compileStep(req stream.Query, ticks calendar.Ticks) error {
 	w := &window{Grid: g, Function: selectValue, Range: p.lookback}
 	if req.Agg != "" {
 		w.Function, w.Range, w.Offset = string(req.Agg)+"_over_time", g.Step, 1-g.Step
+	}
+	if req.Agg == stream.TimeWeighted {
+		w.Function, w.Lookback, w.Until, p.isTimeWeighted = timeWeighted, p.lookback, req.End+1, true
 	}
 	p.Type, p.Selectors, p.latest, p.operators, p.streams = parser.ValueTypeVector, req.Selectors, req.End, 1, 1
 	p.operatorBytes, p.columnBytes = foldBytes(g), g.columnBytes()
@@ -170,8 +174,8 @@ func (p *Plan) compileStep(req stream.Query, ticks calendar.Ticks) error {
 
 // CheckAgg reports why agg cannot be a request's Agg.
 func CheckAgg(agg string) error {
-	if _, known := totals[agg+"_over_time"]; !known && agg != "" {
-		return fault.New(fault.BadRequest, "agg is %.64q, and not min, max, avg, sum, count or last", agg)
+	if _, known := totals[agg+"_over_time"]; !known && !stream.Agg(agg).LooksBack() {
+		return fault.New(fault.BadRequest, "agg is %.64q, and not min, max, avg, sum, count, last or twa", agg)
 	}
 	return nil
 }

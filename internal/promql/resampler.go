@@ -60,7 +60,9 @@ func (r *Resampling) NewResampler() *Resampler {
 	steps := r.window.Grid.Steps
 	s := &Resampler{Resampling: r, times: make([]int64, 0, steps), integers: make([]int64, 0, steps), values: make([]float64, steps)}
 	if r.Aggregates() {
-		s.slider = r.window.newSlider(unlimited(func() error { return nil }), s.takeColumn)
+		env := unlimited(func() error { return nil })
+		env.Sparse = r.plan.NoteSparse
+		s.slider = r.window.newSlider(env, s.takeColumn)
 	} else {
 		s.listed = make([]int64, chunk.MaxSamples)
 	}

@@ -17,7 +17,7 @@ import (
 func meterCase(seed uint64) (data, stream.Query, *rand.Rand) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	req := stream.Query{
-		Step: pick[int64](r, 60000, 60000, 300000), Agg: pick(r, "", "", aggs[seed%uint64(len(aggs))]), CheckLookback: r.IntN(2) == 0,
+		Step: pick[int64](r, 60000, 60000, 300000), Agg: pick(r, "", "", stream.TimeWeighted, aggs[seed%uint64(len(aggs))]), CheckLookback: r.IntN(2) == 0,
 		Request: stream.Request{Start: 1767222000000},
 	}
 	req.End = req.Start + req.Step*pick[int64](r, 1, 30, 500) - 1

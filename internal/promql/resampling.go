@@ -38,7 +38,7 @@ func (p *Plan) Resampling(req stream.Request) *Resampling {
 	first, last := w.needs()
 	_, isTotal := totals[w.Function]
 	selects := w.Function == selectValue && w.Grid.Step <= w.Range
-	aggregates := isTotal && w.isDisjoint() && !w.Anchored && !w.Smoothed && last-first < maxAggregatedRange
+	aggregates := (isTotal || w.Function == timeWeighted) && w.isDisjoint() && !w.Anchored && !w.Smoothed && last-first < maxAggregatedRange
 	if !selects && !aggregates {
 		return nil
 	}
@@ -80,6 +80,7 @@ func (r *Resampling) Aggregates() bool { return !r.window.selectsNewest() }
 // MostPoints bounds the points that a stored piece gives.
 func (r *Resampling) MostPoints(piece chunk.Summary) int {
 	w := &r.window
-	reached := (piece.MaxTime-piece.MinTime+w.Range-1)/w.Grid.Step + 1
-	return int(min(reached, int64(piece.Count)*((w.Range-1)/w.Grid.Step+1), int64(w.Grid.Steps)))
+	start, end := w.reach(0)
+	reached := (piece.MaxTime-piece.MinTime+end-start-1)/w.Grid.Step + 1
+	return int(min(reached, int64(piece.Count)*((end-start-1)/w.Grid.Step+1), int64(w.Grid.Steps)))
 }

@@ -136,7 +136,7 @@ func (s *stage) zones() (fields []**calendar.Zone) {
 // isKnown reports whether this release has op's function.
 func (op operation) isKnown() bool {
 	if w := op.Window; w != nil {
-		return w.selectsNewest() || w.Function == selectSmoothed || prometheus.FunctionCalls[w.Function] != nil
+		return w.selectsNewest() || w.Function == selectSmoothed || w.Function == timeWeighted || prometheus.FunctionCalls[w.Function] != nil
 	}
 	return op.Pointwise.Function == "" || prometheus.FunctionCalls[op.Pointwise.Function] != nil
 }

@@ -28,6 +28,8 @@ type window struct {
 	// These modifiers add the samples up to Lookback before the range. Smoothed adds those after it too.
 	Anchored, Smoothed bool `json:",omitempty"`
 	Lookback           int64
+	// Until is the time at which a timeWeighted window stops counting. Its samples hold for up to Lookback.
+	Until int64 `json:",omitempty"`
 
 	// resumed is the series whose first samples are not read, since a cursor lies in it.
 	resumed series.Key
@@ -75,7 +77,7 @@ func (w *window) newSlider(env *Env, emit func(column) error) *slider {
 // samplesIn returns the samples of a stored piece that w takes. No client sees them, so this is the last chance to check them.
 func (w *window) samplesIn(piece stream.Record, decoder *chunk.Decoder) (chunk.Samples, error) {
 	run, err := piece.Samples(decoder)
-	if piece.Summary().NaNSum != 0 && !w.selectsNewest() {
+	if piece.Summary().NaNSum != 0 && !w.selectsNewest() && w.Function != timeWeighted {
 		run = withoutStale(run)
 	}
 	return run, err
@@ -96,6 +98,8 @@ type slider struct {
 	// total is the kernel's state, if the kernel can take a range in parts.
 	total     *runningTotal
 	landmarks landmarks
+	// weigher takes the place of a kernel if the Function is timeWeighted.
+	weigher *weigher
 	// pinned is the series' value at every step, if the window isPinned.
 	isPinned bool
 	pinned   float64
@@ -126,6 +130,9 @@ func (s *slider) add(key series.Key, run chunk.Samples) error {
 		s.open, s.step, s.column.key = true, 0, append(s.column.key[:0], key...)
 		s.pace = pace{}
 		s.landmarks.forget()
+		if s.weigher != nil {
+			s.weigher.begin()
+		}
 	}
 	if s.selectsNewest() {
 		// A streak is reported at once, since the stream may break before the series ends.
@@ -135,6 +142,9 @@ func (s *slider) add(key series.Key, run chunk.Samples) error {
 	}
 	if err := s.env.worked(runWork + run.Len()); err != nil {
 		return err
+	}
+	if s.weigher != nil {
+		return s.weigher.add(run)
 	}
 	known := run.Times[run.Len()-1]
 	if s.held.Len() > 0 {
@@ -357,6 +367,10 @@ func (s *slider) skipTo(gap int64) {
 		s.step = s.Grid.Steps
 		return
 	}
+	if s.Grid.Months != 0 {
+		s.step = max(s.step+1, s.Grid.after(s.end(s.step)+gap)-1)
+		return
+	}
 	if s.followsCalendar() {
 		gap = max(gap-2*calendar.Day, 1) // no change of the clocks is that large
 	}
@@ -391,7 +405,12 @@ func (s *slider) endSeries() error {
 			s.env.Sparse(milliseconds(interval))
 		}
 	}
-	_, err := s.slide(s.held, math.MaxInt64)
+	var err error
+	if s.weigher != nil {
+		err = s.weigher.endSeries()
+	} else {
+		_, err = s.slide(s.held, math.MaxInt64)
+	}
 	s.held.Reset()
 	s.open = false
 	if err != nil {

@@ -7,7 +7,7 @@ import (
 )
 
 // Computed returns the word of [result.Computed] for q.
-func (q Query) Computed() string { return result.Computed(q.PromQL, q.Agg, q.Step != 0) }
+func (q Query) Computed() string { return result.Computed(q.PromQL, q.Agg, q.HasSteps()) }
 
 // Computed returns the word of [result.Computed] that the manifest has, or else the input's own bytes.
 // Those may tell it only at their end. Parquet tells it once Table has opened the file, and CSV has no place for it.

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // ErrUnproven marks parts that meet, but whose manifests cannot show that they are one result.
@@ -98,10 +99,10 @@ func checkUnexpired(parts []Verified) error {
 }
 
 // checkOneCutoff fails if the steps of one part have looked back at time that had expired for another's.
-// A step with an Agg does not look back.
+// A step with most Aggs does not look back.
 func checkOneCutoff(parts []Verified) error {
 	latest := slices.MaxFunc(parts, func(a, b Verified) int { return cmp.Compare(a.cutoff(), b.cutoff()) })
-	if latest.Manifest.Query.Agg != "" {
+	if !stream.Agg(latest.Manifest.Query.Agg).LooksBack() {
 		return nil
 	}
 	if latest.cutoff() == series.MinTime {
@@ -124,7 +125,7 @@ func checkOneCutoff(parts []Verified) error {
 // checkCutoffsRecorded is for the manifests of 3d8839f and the releases before it.
 func checkCutoffsRecorded(parts []Verified) error {
 	for _, part := range parts {
-		if part.Manifest.Query.Step != 0 && part.Manifest.Cutoff == nil {
+		if part.Manifest.Query.HasSteps() && part.Manifest.Cutoff == nil {
 			return fmt.Errorf("%w: an earlier release did not record the retention cutoff of %s, "+
 				"so the parts' steps may count different days; export that part again", ErrUnproven, part.Name)
 		}
@@ -226,7 +227,7 @@ func compareEnds(a, b series.Key) int {
 }
 
 func (q *Query) sameJob(other *Query) bool {
-	return q.Start == other.Start && q.End == other.End && q.Step == other.Step && q.Agg == other.Agg &&
+	return q.Start == other.Start && q.End == other.End && q.Step == other.Step && q.Months == other.Months && q.Agg == other.Agg &&
 		q.Zone == other.Zone && q.Lookback == other.Lookback &&
 		q.PromQL == other.PromQL && slices.Equal(q.Shards, other.Shards) && q.ShardCount == other.ShardCount &&
 		slices.Equal(slices.Sorted(slices.Values(q.Match)), slices.Sorted(slices.Values(other.Match)))

@@ -91,7 +91,9 @@ type Query struct {
 	Start  int64    `json:"start_ms"`
 	End    int64    `json:"end_ms"` // inclusive
 	Step   int64    `json:"step_ms,omitempty"`
-	Agg    string   `json:"agg,omitempty"`
+	// Months takes the place of Step, so that an earlier release finds no step, and refuses the query.
+	Months int    `json:"step_months,omitempty"`
+	Agg    string `json:"agg,omitempty"`
 	// Zone is set if the steps are days of its calendar.
 	Zone     string `json:"tz,omitempty"`
 	Lookback int64  `json:"lookback_ms,omitempty"`
@@ -107,6 +109,9 @@ type Query struct {
 	// ZoneRules are those that Zone was given, as calendar.Zone writes them. Earlier releases wrote none.
 	ZoneRules string `json:"tz_rules,omitempty"`
 }
+
+// HasSteps is false for raw samples.
+func (q Query) HasSteps() bool { return q.Step != 0 || q.Months != 0 }
 
 // ManifestPath returns where the manifest of the export at path lies: inside a
 // folder, or beside a file.

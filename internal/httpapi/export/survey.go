@@ -91,9 +91,9 @@ func (s surveyor) survey(ctx context.Context, req stream.Query, parts int, by re
 		shards, thin = len(all), firstThin*max(len(all)/firstShards, 1)
 	}
 	// A step's look-back can reach series without a sample in the range, and can miss others.
-	looksBack := req.PromQL == "" && req.Step != 0 && req.Agg == ""
+	looksBack := req.PromQL == "" && req.Step != 0 && req.Agg.LooksBack()
 	if req.PromQL == "" {
-		req.Step, req.Agg = 0, ""
+		req.Step, req.Months, req.Agg = 0, 0, ""
 	}
 	req.LastStepOnly = req.PromQL != ""
 	if req.AllowPartial { // then the other shards will do as a sample

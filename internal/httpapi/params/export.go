@@ -13,7 +13,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -36,7 +35,7 @@ func (f *Form) ExportPlan(holder *topology.Holder, shardCount string) (req strea
 	}
 	req.ShardCount = cluster.Shards
 	for _, read := range []func(*stream.Query) error{
-		f.ReadRange, f.readStep, f.readCutoff, f.ReadLookback, f.readKeyRange, f.readThin, f.ReadMissingShards,
+		f.ReadRange, f.readZone, f.readStep, f.readCutoff, f.ReadLookback, f.readKeyRange, f.readThin, f.ReadMissingShards,
 	} {
 		if err := read(&req); err != nil {
 			return req, nil, err
@@ -45,7 +44,7 @@ func (f *Form) ExportPlan(holder *topology.Holder, shardCount string) (req strea
 	if req.Shards, err = f.shardsToRead(cluster); err != nil {
 		return req, nil, err
 	}
-	req.PromQL, req.Zone, req.ZoneRules, req.CheckLookback = f.Get("query"), f.Get("tz"), f.Get("tz_rules"), true
+	req.PromQL, req.CheckLookback = f.Get("query"), true
 	if req.Selectors, err = f.Selectors(); err != nil {
 		return req, nil, err
 	}
@@ -56,7 +55,7 @@ func (f *Form) ExportPlan(holder *topology.Holder, shardCount string) (req strea
 	if err := CheckExport(req); err != nil || req.Step == 0 {
 		return req, nil, err
 	}
-	if req.Agg == "" {
+	if req.Agg.LooksBack() {
 		req.Lookback = cmp.Or(req.Lookback, cluster.Lookback.Milliseconds())
 	}
 	if plan, err = f.Plan(&req); err != nil {
@@ -98,21 +97,25 @@ func (f *Form) ReadRange(req *stream.Query) (err error) {
 	return err
 }
 
+func (f *Form) readZone(req *stream.Query) error {
+	req.Zone, req.ZoneRules = f.Get("tz"), f.Get("tz_rules")
+	return nil
+}
+
 func (f *Form) readStep(req *stream.Query) error {
-	step, err := f.Duration("step", 0)
-	req.Step, req.Agg = step.Milliseconds(), stream.Agg(f.Get("agg"))
-	if err != nil || f.Get("step") == "" {
-		return err
+	if req.Agg = stream.Agg(f.Get("agg")); f.Get("step") == "" {
+		return nil
 	}
-	if req.Step == 0 {
-		return badRequest("step must be 1ms or more")
+	inYears, err := ParseStep(f.Get("step"), req)
+	if err != nil {
+		return badRequest("step: %v", err)
 	}
 	// Only steps near a sample cost anything, so a request for all time needs just a sane step.
-	allTime := req.End == series.MaxTime && step >= time.Second
+	allTime := req.End == series.MaxTime && req.Step >= time.Second.Milliseconds()
 	if steps := (req.End-req.Start)/req.Step + 1; steps > MaxSteps && !allTime {
 		return badRequest("the range has %d steps; the limit is %d", steps, MaxSteps)
 	}
-	return nil
+	return CheckFirstMonth(*req, inYears)
 }
 
 func (f *Form) readCutoff(req *stream.Query) error {
@@ -144,8 +147,10 @@ func CheckExport(req stream.Query) error {
 		return badRequest("agg does not go with a query; write it there, as in max_over_time(m[1h])")
 	case req.Lookback != 0 && req.Step == 0:
 		return badRequest("lookback needs a step")
-	case req.Lookback != 0 && req.Agg != "":
-		return badRequest("lookback does not go with agg, which takes the samples of each step and no others")
+	case req.Lookback != 0 && !req.Agg.LooksBack():
+		return badRequest("lookback does not go with agg, which takes the samples of each step and no others; only twa looks back")
+	case req.Months != 0 && req.Agg == "":
+		return badRequest("step counts months only with agg, which says what becomes of each month's samples")
 	}
 	if err := promql.CheckAgg(string(req.Agg)); err != nil || req.Agg == "" {
 		return err
@@ -162,11 +167,11 @@ func checkWholeSteps(req stream.Query) error {
 	if req.Agg != "sum" && req.Agg != "count" || req.End == series.MaxTime {
 		return nil
 	}
-	zone, err := calendar.Load(req.Zone, req.ZoneRules)
+	zone, err := loadZone(req)
 	if err != nil {
-		return badRequest("tz: %.100v; names look like Europe/Oslo", err)
+		return err
 	}
-	ticks := calendar.NewTicks(req.Start, req.Step, zone)
+	ticks := req.Ticks(zone)
 	steps := ticks.Through(req.End)
 	last, next := ticks.Time(steps-1), ticks.Time(steps)
 	// Whoever writes times in seconds ends a day at 23:59:59.

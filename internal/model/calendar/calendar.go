@@ -1,4 +1,4 @@
-// Package calendar counts days in a time zone, where they may have 23 or 25 hours. Times are Unix milliseconds.
+// Package calendar counts days and months in a time zone, where a day may have 23 or 25 hours. Times are Unix milliseconds.
 package calendar
 
 import (
@@ -154,25 +154,37 @@ func (z *Zone) AddDays(t, days int64) int64 {
 	return later
 }
 
-// Ticks are evenly spaced times, numbered from 0.
+// Ticks are times that are evenly spaced, by the clock or by the calendar, numbered from 0.
 type Ticks struct {
 	Start, Step int64
 	// Zone, if set, makes Step, which is whole days, count the days of its calendar.
 	Zone *Zone `json:",omitempty"`
+	// Months, if set, puts the ticks at the starts of months, so many apart. Step is then only their mean distance.
+	Months int `json:",omitempty"`
 }
+
+// AreEven reports whether all ticks lie Step apart.
+func (t Ticks) AreEven() bool { return t.Zone == nil && t.Months == 0 }
 
 // NewTicks returns ticks that follow the calendar of zone, which may be nil, if step is whole days.
 func NewTicks(start, step int64, zone *Zone) Ticks {
 	if step <= 0 || step%Day != 0 {
 		zone = nil
 	}
-	return Ticks{start, step, zone}
+	return Ticks{Start: start, Step: step, Zone: zone}
 }
 
 // Time returns the time of tick i.
 func (t Ticks) Time(i int) int64 {
-	if t.Zone == nil {
+	if t.AreEven() {
 		return t.Start + int64(i)*t.Step
+	}
+	return t.calendarTime(i)
+}
+
+func (t Ticks) calendarTime(i int) int64 {
+	if t.Months != 0 {
+		return t.Zone.MonthStart(t.Zone.MonthOf(t.Start) + i*t.Months)
 	}
 	return t.Zone.AddDays(t.Start, int64(i)*t.Step/Day)
 }
@@ -183,7 +195,7 @@ func (t Ticks) Through(end int64) int {
 		return 0
 	}
 	n := int((end-t.Start)/t.Step) + 1
-	if t.Zone != nil {
+	if !t.AreEven() {
 		for t.Time(n) <= end {
 			n++
 		}

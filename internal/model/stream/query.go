@@ -1,5 +1,7 @@
 package stream
 
+import "kestrelgrid.example/sluice/internal/model/calendar"
+
 // A Query is a client's question to a root. Without PromQL and Step it asks for the stored
 // samples that its Request describes. Otherwise the root compiles it into a plan, and the
 // plan makes the requests that go down the tree.
@@ -11,6 +13,8 @@ type Query struct {
 	PromQL string
 	// Step, in milliseconds, replaces the raw samples by points at Start + i×Step.
 	Step int64
+	// Months, if set, makes each step so many months of Zone's calendar. It needs an Agg. Step is then their mean length.
+	Months int
 	// Agg says how the samples of each step become its point.
 	Agg Agg
 	// Zone names the time zone whose calendar is followed by steps, ranges and offsets of whole days.
@@ -38,6 +42,20 @@ type Query struct {
 	EveryShard bool
 }
 
-// Agg names how the samples of one step are combined: min, max, avg, sum, count
-// or last. Empty means the newest sample within the look-back, as in PromQL.
+// Agg names how the samples of one step are combined: min, max, avg, sum, count,
+// last or twa. Empty means the newest sample within the look-back, as in PromQL.
 type Agg string
+
+// TimeWeighted is the Agg for the time-weighted mean.
+const TimeWeighted Agg = "twa"
+
+// LooksBack reports whether a step's point can depend on samples from before the step.
+func (a Agg) LooksBack() bool { return a == "" || a == TimeWeighted }
+
+// Ticks returns the times of q's steps, given its zone.
+func (q Query) Ticks(zone *calendar.Zone) calendar.Ticks {
+	if q.Months != 0 {
+		return calendar.MonthTicks(q.Start, q.Months, zone)
+	}
+	return calendar.NewTicks(q.Start, q.Step, zone)
+}

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/transfer/encode"
@@ -125,8 +127,11 @@ func describe(q fetch.Query) files.Query {
 	if len(q.Shards) == 0 { // it then says nothing of the content
 		q.ShardCount = 0
 	}
+	if q.Months != 0 {
+		q.Step = 0
+	}
 	return files.Query{
-		Match: q.Match, PromQL: q.PromQL, Start: q.Start, End: q.End, Step: q.Step, Agg: q.Agg,
+		Match: q.Match, PromQL: q.PromQL, Start: q.Start, End: q.End, Step: q.Step, Months: q.Months, Agg: q.Agg,
 		Zone: q.Zone, ZoneRules: q.ZoneRules, Lookback: q.Lookback,
 		Shards: q.Shards, ShardCount: q.ShardCount, After: q.After.Key, AfterTime: q.After.AfterTime(), Through: q.Through,
 	}
@@ -135,7 +140,8 @@ func describe(q fetch.Query) files.Query {
 // queryOf is the reverse of describe.
 func queryOf(q files.Query) fetch.Query {
 	return fetch.Query{
-		Match: q.Match, PromQL: q.PromQL, Start: q.Start, End: q.End, Step: q.Step, Agg: q.Agg,
+		Match: q.Match, PromQL: q.PromQL, Start: q.Start, End: q.End, Agg: q.Agg,
+		Step: cmp.Or(q.Step, int64(q.Months)*calendar.MeanMonth), Months: q.Months,
 		Zone: q.Zone, ZoneRules: q.ZoneRules, Lookback: q.Lookback,
 		Shards: q.Shards, ShardCount: q.ShardCount, After: series.After(q.After, q.AfterTime), Through: q.Through,
 	}.WithZoneRules()

@@ -22,7 +22,7 @@ func (r *exportRun) pinCutoff(ctx context.Context) error {
 	if first != nil && now != nil && *now < *first && (*now > series.MinTime || len(unchecked) == 0) {
 		return fmt.Errorf("%w; %w", errCutoffWentBack, errRejected)
 	}
-	looksIntoExpired := now != nil && *now > series.MinTime && r.Query.Agg == ""
+	looksIntoExpired := now != nil && *now > series.MinTime && r.Query.LooksBack()
 	// An earlier release has noted no cutoff, and a partial export may have missed the shards that had one.
 	isInDoubt := first == nil || *first == series.MinTime && r.Query.AllowPartial
 	if looksIntoExpired && isInDoubt && r.checkpoint.trailer().Samples > 0 {

@@ -36,7 +36,7 @@ func (j Job) checkDerived() error {
 		return errors.New("--table and --series-out take whole series, and so no --after-time")
 	case d.Table == "":
 	case d.Date == "" || len(j.Query.After.Key) > 0 || len(j.Query.Through) > 0:
-		return errors.New("--table holds whole days, so it needs --day, and takes no --plan or range of keys")
+		return errors.New("--table holds whole days, months or years, so it needs --day, --month or --year, and takes no --plan or range of keys")
 	case j.Query.AllowPartial:
 		return errors.New("--table takes no --allow-partial or --allow-unconfirmed, since the table's readers would not learn what is missing")
 	case slices.ContainsFunc(j.LabelColumns, func(label string) bool { return strings.EqualFold(label, lake.NightColumn) }):

@@ -76,7 +76,7 @@ func (c *checkpoint) rawInput(was earlier, lineage result.Lineage) *result.Input
 // changed to no effect. Once its look-back has expired, nobody could tell that from a change that matters.
 func (r *exportRun) needsNewRecord(ctx context.Context) (_ bool, err error) {
 	c, m := &r.comparison, r.comparison.manifest
-	if r.Query.Step == 0 || r.Query.Agg != "" || c.isUntouched() && m.DailyInput != nil {
+	if !r.Query.LooksBack() || c.isUntouched() && m.DailyInput != nil {
 		return false, nil
 	}
 	if cutoff, err := r.Client.RetainedFrom(ctx); err != nil || cutoff == series.MinTime {

@@ -41,7 +41,7 @@ func (c *checkpoint) ranges(allFiles int) (ranges []files.Range) {
 			}
 			if stretch.Samples > 0 {
 				r := files.Range{Files: next.Files - before.Files, Trailer: stretch}
-				if c.Input != nil && c.Spec.Query.Step == 0 {
+				if c.Input != nil && !c.Spec.Query.HasSteps() {
 					r.Tally = next.Tally.Minus(before.Tally)
 				}
 				ranges = append(ranges, r)

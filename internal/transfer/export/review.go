@@ -115,7 +115,7 @@ func otherQuery(was, now files.Query) string {
 		return fmt.Sprintf("another query, %.200q", was.PromQL)
 	case was.PromQL != now.PromQL || !sameSet(was.Match, now.Match):
 		return fmt.Sprintf("other series, %.200s", strings.Join(was.Match, " and "))
-	case was.Step != now.Step || was.Agg != now.Agg:
+	case was.Step != now.Step || was.Months != now.Months || was.Agg != now.Agg:
 		return "another --step or --agg"
 	case !sameSet(was.Shards, now.Shards):
 		return "other shards"

@@ -116,6 +116,6 @@ func (q Query) StartFrom(cutoff int64) int64 {
 	}
 	// A zone that is unknown here counts as UTC, and the server then refuses or follows it.
 	zone, _ := calendar.Load(q.Zone, q.ZoneRules)
-	ticks := calendar.NewTicks(q.Start, max(q.Step, 1), zone)
+	ticks := stream.Query{Request: stream.Request{Start: q.Start}, Step: max(q.Step, 1), Months: q.Months}.Ticks(zone)
 	return ticks.Time(ticks.Through(cutoff - 1))
 }

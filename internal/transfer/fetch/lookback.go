@@ -6,17 +6,19 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // usualLookback is what a Query, a plan or a manifest without a look-back means, whatever the cluster's is.
 const usualLookback = 5 * time.Minute
 
-func (q Query) looksBack() bool { return q.Step != 0 && q.Agg == "" }
+// LooksBack reports whether the points of q can depend on samples from before their steps.
+func (q Query) LooksBack() bool { return q.Step != 0 && stream.Agg(q.Agg).LooksBack() }
 
 // Lookback returns the Lookback for query: its own, or else the cluster's. A job asks once, before it begins,
 // so that all its requests agree while an operator changes the setting, and its manifest records it.
 func (c *Client) Lookback(ctx context.Context, query Query) (int64, error) {
-	if query.Lookback != 0 || !query.looksBack() {
+	if query.Lookback != 0 || !query.LooksBack() {
 		return query.Lookback, nil
 	}
 	var answer struct{ Data result.Flags }

@@ -17,6 +17,7 @@ type Query struct {
 	PromQL       string // in place of Match
 	Start, End   int64
 	Step         int64
+	Months       int
 	Agg          string
 	Zone         string
 	ZoneRules    string
@@ -64,11 +65,12 @@ func (q Query) values() url.Values {
 	}
 	set("query", q.PromQL != "", q.PromQL)
 	set("step", q.Step != 0, seconds(q.Step))
+	set("step", q.Months != 0, strconv.Itoa(q.Months)+"mo") // earlier releases refuse this, but take 1y for 365 days
 	set("agg", q.Agg != "", q.Agg)
 	set("tz", q.Zone != "", q.Zone)
 	set("tz_rules", q.ZoneRules != "", q.ZoneRules)
 	set("tz_digest", q.zoneDigest != "", q.zoneDigest)
-	set("lookback_delta", q.Lookback != 0 || q.looksBack(), seconds(cmp.Or(q.Lookback, usualLookback.Milliseconds())))
+	set("lookback_delta", q.Lookback != 0 || q.LooksBack(), seconds(cmp.Or(q.Lookback, usualLookback.Milliseconds())))
 	set("allow_partial", q.AllowPartial, "true")
 	set("allow_unconfirmed", q.AllowPartial && q.AllowUnconfirmed, "true")
 	set("shards", len(q.Shards) > 0, list(q.Shards))

@@ -54,11 +54,12 @@ func describeJob(m *files.Manifest) string {
 		Match      []string `json:"match,omitempty"`
 		PromQL     string   `json:"query,omitempty"`
 		Step       int64    `json:"step_ms,omitempty"`
+		Months     int      `json:"step_months,omitempty"`
 		Agg        string   `json:"agg,omitempty"`
 		Shards     []int    `json:"shards,omitempty"`
 		ShardCount int      `json:"shard_count,omitempty"`
 		Zone       string   `json:"tz,omitempty"`
-	}{slices.Sorted(slices.Values(q.Match)), q.PromQL, q.Step, q.Agg, slices.Sorted(slices.Values(q.Shards)), q.ShardCount, m.DateZone})
+	}{slices.Sorted(slices.Values(q.Match)), q.PromQL, q.Step, q.Months, q.Agg, slices.Sorted(slices.Values(q.Shards)), q.ShardCount, m.DateZone})
 	return string(text)
 }
 

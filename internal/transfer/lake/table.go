@@ -1,6 +1,7 @@
 package lake
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/iceberg"
+	"kestrelgrid.example/sluice/internal/model/calendar"
 )
 
 // NightColumn has each row's Night.Date, and partitions a table.
@@ -36,7 +38,7 @@ func (t *table) check(ctx context.Context, night Night) error {
 	if err != nil {
 		return err
 	}
-	if err := t.checkTakes(v, night); err != nil || v.number == 0 || night.Overwrite || night.Asked.Query.Step == 0 {
+	if err := t.checkTakes(v, night); err != nil || v.number == 0 || night.Overwrite || !night.Asked.Query.HasSteps() {
 		return err
 	}
 	newest, err := t.readNight(ctx, v.nights[slices.Max(slices.Collect(maps.Keys(v.nights)))])
@@ -62,7 +64,25 @@ func (t *table) checkTakes(v *version, night Night) error {
 		return fault.New(fault.BadRequest, "the table %v has the columns %s, and this export would give it %s; "+
 			"give the same --label-columns, or begin a new table", t.at, strings.Join(has, ","), strings.Join(wanted, ","))
 	}
+	if was, now := cmp.Or(v.Properties[periodProperty], "day"), periodOf(night.Asked.Query); was != now {
+		return fault.New(fault.BadRequest, "the table %v has a partition for each %s, whose rows an export of a %s would overlap; "+
+			"use --%[2]s, or begin a new table", t.at, was, now)
+	}
 	return night.checkSameJob(t.at, v.Properties[jobProperty])
+}
+
+// periodProperty is set on a table whose partitions are months or years. Night.Date is then the first day of each.
+const periodProperty = "sluice.period"
+
+// periodOf names the range of an export that goes into a table.
+func periodOf(q files.Query) string {
+	switch days := (q.End - q.Start) / calendar.Day; {
+	case days > 31:
+		return "year"
+	case days > 2:
+		return "month"
+	}
+	return "day"
 }
 
 // newMetadata describes the table before its first snapshot.
@@ -74,6 +94,9 @@ func (t *table) newMetadata(export *files.Manifest) iceberg.Metadata {
 		"write.metadata.metrics.default": "counts",
 		// Iceberg's vectorized reader for Spark lacks the delta and split encodings.
 		"read.parquet.vectorization.enabled": "false",
+	}
+	if period := periodOf(export.Query); period != "day" {
+		m.Properties[periodProperty] = period
 	}
 	return m
 }

@@ -33,15 +33,15 @@ func needPython(t *testing.T, modules string) (python string) {
 	return python
 }
 
-// follow runs the page in dir, with 26 October 2025 for yesterday. It returns the rows of each answer,
+// follow runs the page in dir, with 26 October 2025 for yesterday. edit may change a snippet, or empty it. It returns the rows of each answer,
 // such as "fdr-1=20" or "fdr-1 2025-10-25=20", and all output.
-func follow(t *testing.T, dir string, wanted func(e2e.Snippet) bool, environment ...string) (answers []string, out string) {
+func follow(t *testing.T, dir string, edit func(string) string, environment ...string) (answers []string, out string) {
 	needPython(t, "duckdb, pandas, polars, pyarrow")
 	const border = "=== a block ==="
 	var script strings.Builder
 	for _, snippet := range e2e.Snippets(t, "docs/planners.md", "sh", "sql", "python") {
-		switch {
-		case !wanted(snippet):
+		switch snippet.Text = edit(snippet.Text); {
+		case snippet.Text == "":
 		case snippet.Language == "sh":
 			fmt.Fprintf(&script, "echo '%s'\n%s", border, strings.ReplaceAll(snippet.Text, "yesterday", "2025-10-26"))
 		case snippet.Language == "sql":
@@ -62,6 +62,14 @@ func follow(t *testing.T, dir string, wanted func(e2e.Snippet) bool, environment
 		}
 	}
 	return answers, out
+}
+
+// keepTheCluster leaves out the snippets that start and stop one.
+func keepTheCluster(text string) string {
+	if strings.Contains(text, "--dir cluster") {
+		return ""
+	}
+	return text
 }
 
 func requireAnswers(t *testing.T, got []string, out, top, byDay string, readings int, highest float64) {
@@ -90,7 +98,7 @@ func TestThePlannersPageRunsFromTopToBottom(t *testing.T) {
 	t.Parallel()
 	c, dir := e2e.New(t), t.TempDir()
 	check(t, os.Symlink(c.Dir, filepath.Join(dir, "cluster"))) // so that it is stopped after a failure too
-	answers, out := follow(t, dir, func(e2e.Snippet) bool { return true })
+	answers, out := follow(t, dir, func(text string) string { return text })
 
 	midnights := []time.Time{utc(24, 22, 0), utc(25, 22, 0), utc(26, 23, 0), utc(27, 23, 0)} // in Oslo
 	minuteOf := func(when time.Time) int { return int(when.Sub(midnights[0]).Minutes()) }
@@ -159,8 +167,7 @@ func TestThePlannersPageOnMetersWithKnownPeaks(t *testing.T) {
 	t.Parallel()
 	c := up(t, 1)
 	meters := saveKnownPeaks(t, c)
-	keepsTheCluster := func(s e2e.Snippet) bool { return !strings.Contains(s.Text, "--dir cluster") }
-	answers, out := follow(t, t.TempDir(), keepsTheCluster, "SLUICE_SERVER="+c.URL)
+	answers, out := follow(t, t.TempDir(), keepTheCluster, "SLUICE_SERVER="+c.URL)
 	requireAnswers(t, answers, out, "fdr-0=900, fdr-1=751, fdr-2=500",
 		"fdr-0 2025-10-25=200, fdr-0 2025-10-26=900, fdr-0 2025-10-27=1050, "+
 			"fdr-1 2025-10-25=600, fdr-1 2025-10-26=751, fdr-1 2025-10-27=200", len(meters)*96, 950)
@@ -183,8 +190,14 @@ func TestThePlannersPageCountsAMeterOnceWhenItChangesFeeder(t *testing.T) {
 		report(device, (device+1)%3, 5, utc(26, 12, 0), utc(29, 0, 0))
 	}
 	check(t, connect(t, c).Write(t.Context(), all...))
-	keepsTheCluster := func(s e2e.Snippet) bool { return !strings.Contains(s.Text, "--dir cluster") }
-	answers, out := follow(t, t.TempDir(), keepsTheCluster, "SLUICE_SERVER="+c.URL)
+	query := "--query '" + strings.TrimSpace(e2e.Snippets(t, "docs/planners.md", "promql")[0].Text) + "'"
+	countOnce := func(text string) string {
+		if strings.Contains(text, "--step 1m ") {
+			return strings.Replace(text, "--match "+power, query, 1)
+		}
+		return keepTheCluster(text)
+	}
+	answers, out := follow(t, t.TempDir(), countOnce, "SLUICE_SERVER="+c.URL)
 	requireAnswers(t, answers, out, "fdr-0=30, fdr-1=20, fdr-2=10",
 		"fdr-0 2025-10-25=30, fdr-0 2025-10-26=30, fdr-0 2025-10-27=5, "+
 			"fdr-1 2025-10-25=20, fdr-1 2025-10-26=20, fdr-1 2025-10-27=5", 3*96, 30)
