@@ -55,10 +55,9 @@ func (e *Engine) AbandonTask(worker *topology.Node, task string) {
 
 // isSweptByRoot reports whether AbandonTask is enough to end a frozen server's streams. Otherwise each node below it must
 // watch it, by a timer and pings on every link, and ends its streams if it is only slow. A worker has thousands of links,
-// and is often slow. But one that shares a fleet's machine with a root may freeze together with its tasks' root.
-func isSweptByRoot(t *topology.Topology, self *topology.Node) bool {
-	isBeside := func(root *topology.Node) bool { return root.Host() == self.Host() }
-	return self.Role == topology.Worker && (t.IsLocal() || !slices.ContainsFunc(t.Tier(t.Height()), isBeside))
+// and is often slow. But one that shares a fleet's machine with its task's root may freeze together with that root.
+func isSweptByRoot(t *topology.Topology, self, root *topology.Node) bool {
+	return self.Role == topology.Worker && root != nil && (t.IsLocal() || root.Host() != self.Host())
 }
 
 // streamOfTask returns the id of the first ancestor of a task's streams.

@@ -73,7 +73,7 @@ func (a *attempt) send(grant flow.Grant) {
 		}
 	}
 	open := r.cfg.Network.Open
-	if in.lostWork || r.isSweptByRoot {
+	if in.lostWork || r.req.isSweptByRoot {
 		open = r.cfg.Network.OpenUnwatched
 	}
 	a.stream = open(a.node, req.Encode(), grant)

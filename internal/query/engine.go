@@ -61,10 +61,8 @@ type Engine struct {
 	watch      *watch
 	pruner     *prune.Pruner
 	spareCores int
-	// isSweptByRoot says that this server's streams need no watch; see the function of that name.
-	isSweptByRoot bool
-	sweeps        *rate.Limiter
-	abandoning    *semaphore.Weighted // see callOr
+	sweeps     *rate.Limiter
+	abandoning *semaphore.Weighted // see callOr
 	// turn picks the replicas that this server reads far ahead from. It stays, and so do the links to them.
 	turn              int
 	confirming        quorum.Server
@@ -97,7 +95,6 @@ func NewEngine(cfg Config) *Engine {
 		e.watch.start()
 	})
 	e.confirming = quorum.Server{Topology: cfg.Topology, Health: e.health}
-	e.isSweptByRoot = isSweptByRoot(cfg.Topology.Snapshot(), cfg.Self)
 	e.abandoning = semaphore.NewWeighted(max(cfg.Self.Memory, topology.MinMemory) / abandonShare / abandonBytes)
 	e.sweeps = rate.NewLimiter(1, sweepBurst)
 	e.queue = admission.NewQueue(cfg.Ledger, cfg.Topology.Snapshot().Nodes, cfg.SelectorBytes)

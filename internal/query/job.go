@@ -62,6 +62,8 @@ type streamJob struct {
 	resamples bool
 	// isPruned says that the replicas' filters have chosen the shards.
 	isPruned bool
+	// isSweptByRoot says that the job's streams need no watch; see the function of that name.
+	isSweptByRoot bool
 	// ending is the client's Ending, if that applies.
 	ending func()
 }

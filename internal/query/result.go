@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/token"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query/admission"
 )
@@ -48,6 +49,8 @@ type Client struct {
 	Task bool
 	// TaskID, if set, is the random id by which another server can end the query's streams, with AbandonTask.
 	TaskID string
+	// TaskRoot is that server: the root through which the task has come.
+	TaskRoot *topology.Node
 	// Ending, if set, is called once most shards have nothing more to send but the frame that is being merged.
 	// It is called only if this server reads the storage nodes itself, and computes nothing.
 	Ending func()

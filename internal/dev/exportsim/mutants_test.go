@@ -77,8 +77,8 @@ var mutations = map[string]mutation{
 	"a part's signature leaves out its digest": {"base/s3/sign.go", `"Content-MD5": s.Part.MD5, `, "", laxStore, "SignatureDoesNotMatch"},
 	"a store is trusted with trailers":         {"base/s3/probe.go", "answered && r.isDamage()", "!answered || r.isDamage()", laxStore, "export"},
 	"an error under status 200 is believed":    {"base/s3/answer.go", ` || root == "Error"`, "", "TestRequestsThatGoWrongAreMadeAgain", "InvalidPart"},
-	"a silent worker is waited for":            {schedule, "now.Sub(a.heard) >= silentAfter", "false", "TestTheOnlyBusyWorkerIsReplacedOnceItIsSilent", "held up"},
-	"a slow worker is not raced":               {schedule, "a.pace(now) < least", "false && least > 0", "TestASlowWorkerIsRaced", "held up"},
+	"a silent worker is waited for":            {schedule, "now.Sub(a.heard) >= s.silence", "false", "TestTheOnlyBusyWorkerIsReplacedOnceItIsSilent", "held up"},
+	"a slow worker is not raced":               {"transfer/driver/race.go", "pace < least", "false && least > 0", "TestASlowWorkerIsRaced", "held up"},
 
 	"one worker's failure is believed": {schedule, "if s.believes(", "if true || s.believes(", troubles, "no quorum"},
 	"one worker's gap is believed":     {reports, "if s.believes(a, now, gaps...) {", "if true {", troubles, "a sound shard is missing"},

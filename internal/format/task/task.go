@@ -61,8 +61,9 @@ type Worker struct {
 	Standby bool `json:"standby,omitempty"`
 }
 
-// Cores is about what one task keeps busy, since one goroutine merges for it.
-const Cores = 4
+// Cores is about how many of a machine's cores one task of an export keeps busy, with its scans on the storage nodes there.
+// One goroutine merges for it, and does a tenth of its worker's work.
+const Cores = 16
 
 // A Task is to write the start of a range of keys as one Parquet file. That is usually all of the range.
 type Task struct {

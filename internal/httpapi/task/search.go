@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// A job is offered maxCandidates servers at most. Those that it does not use are its spares.
-	maxCandidates = 256
+	// A job is offered maxCandidates servers at most, and on a large fleet candidatesPerMachine of each machine.
+	// Those that it does not use are its spares.
+	maxCandidates, candidatesPerMachine = 256, 4
 	// maxSearchBytes limits the message that each candidate is sent. It holds the address of one object.
 	maxSearchBytes = 16 << 10
 	// Roots are left to their writers and readers if there are enoughOthers.
@@ -126,6 +127,6 @@ func candidates(t *topology.Topology, site string) (preferred, standbys []*topol
 	}
 	machines := topology.SortAcrossHosts(preferred)
 	topology.SortAcrossHosts(standbys)
-	return preferred[:min(len(preferred), maxCandidates, max(task.Cores*machines, maxCandidates/4))],
+	return preferred[:min(len(preferred), maxCandidates, max(candidatesPerMachine*machines, maxCandidates/4))],
 		standbys[:min(len(standbys), maxStandbys)]
 }

@@ -160,7 +160,7 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 	}
 	who := query.Client{
 		Address: "through " + root.Name, Purpose: fmt.Sprintf("in-cluster export, %.64s", t.Name),
-		Job: fmt.Sprintf("%.64s", t.Job), Plan: plan, Task: true, TaskID: t.ID, Overrides: new(stream.OverrideSet),
+		Job: fmt.Sprintf("%.64s", t.Job), Plan: plan, Task: true, TaskID: t.ID, TaskRoot: root, Overrides: new(stream.OverrideSet),
 	}
 	who.Token = fmt.Sprintf("%.64s", t.Token)
 	if t.Day != nil {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -45,8 +46,19 @@ func (l *link) onSilence(end func()) (stop func()) {
 	}
 }
 
+func (w *watch) awaitsAnswer() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.silent > 0
+}
+
 func (l *link) checkWatch() {
 	w := &l.watch
+	if w.awaitsAnswer() {
+		// A timer's goroutine passes all that wait for a core. The answer is read by one that does not, as in the
+		// midst of a thousand handshakes. So each further tick waits in the same queue.
+		runtime.Gosched()
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.work) == 0 {

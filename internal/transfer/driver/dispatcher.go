@@ -122,7 +122,7 @@ func (d *dispatcher) poll(ctx context.Context, stop context.CancelCauseFunc, wor
 			list = append(list, status.List...)
 			poll, err = signAll(ctx, poll.ID, work.sign, status.Unsigned)
 			d.send(ctx, func() error {
-				work.attempt.hear(status, time.Now())
+				d.schedule.hear(work.attempt, status, time.Now())
 				return err
 			})
 		}

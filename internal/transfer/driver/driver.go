@@ -30,7 +30,7 @@ type driver struct {
 
 // Run does the ranges that are not done.
 func (j Job) Run(ctx context.Context, ranges []Range, output Output) error {
-	s := newSchedule(j.Workers, inTurn(ranges), j.tasksAtOnce(), j.Client.RetryFor())
+	s := newSchedule(j.Workers, inTurn(ranges, j.tasksAtOnce()), j.tasksAtOnce(), j.Client.RetryFor())
 	s.overlaps = j.Tasks == 0
 	d := &driver{Job: j, dispatcher: newDispatcher(j.Client, s, j.Notify), output: output, ranges: slices.Clone(ranges), cutoff: series.MinTime}
 	var helpers sync.WaitGroup

@@ -34,7 +34,7 @@ type Job struct {
 	Progress func(series, samples int64)
 }
 
-func (j Job) tasksAtOnce() int { return cmp.Or(j.Tasks, tasksFor(j.Workers)) }
+func (j Job) tasksAtOnce() int { return cmp.Or(j.Tasks, tasksFor(j.Workers, task.Cores)) }
 
 // A Range is a job's keys up to Through. Its first Files files are written, and State sums them up.
 type Range struct {

@@ -17,9 +17,9 @@ import (
 const (
 	// MaxPoolTasks limits a Pool's Tasks. Each has two requests open through a root.
 	MaxPoolTasks = 1024
-	// savingCores is what a task that writes to the cluster keeps busy on its worker. Others count as
-	// an export's do: with twice as many, writes waited longer than beside the night.
-	savingCores = 1
+	// A task that writes to the cluster keeps savingCores busy on its worker. Others count as
+	// readingCores: with twice as many tasks, writes waited longer than beside the night.
+	savingCores, readingCores = 1, 4
 	// abortWithin is how long a loser's upload is worth waiting for. A lifecycle rule removes it otherwise.
 	abortWithin = 5 * time.Second
 )
@@ -70,17 +70,17 @@ type order struct {
 
 // Start readies p for Do, and lowers Tasks to what the workers can take. Close must follow.
 func (p *Pool) Start(ctx context.Context) {
-	s, cores, slots := newSchedule(p.Workers, nil, 0, p.Client.RetryFor()), task.Cores, 0
+	s, cores, most := newSchedule(p.Workers, nil, 0, p.Client.RetryFor()), readingCores, 0
 	if p.Saves {
 		cores = savingCores
 	}
 	for _, w := range s.workers {
-		w.slots = max(1, w.Cores/cores)
+		w.slots = slots(w.Worker, cores)
 	}
 	for _, w := range preferred(p.Workers) {
-		slots += max(1, w.Cores/cores)
+		most += slots(w, cores)
 	}
-	p.Tasks = min(cmp.Or(p.Tasks, tasksFor(p.Workers)*task.Cores/cores), slots)
+	p.Tasks = min(cmp.Or(p.Tasks, tasksFor(p.Workers, readingCores)*readingCores/cores), most)
 	s.tasks = p.Tasks
 	p.dispatcher, p.orders = newDispatcher(p.Client, s, p.Notify), make(map[*laneSchedule]*order)
 	p.unanswered = make(map[string]bool)

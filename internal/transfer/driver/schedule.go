@@ -17,14 +17,11 @@ const (
 	// Each task has a scan and a link to most storage nodes, so many cost those more than they gain. Unless the job says
 	// otherwise, machines get a second task only up to defaultTasks in all, and a first up to defaultMachines.
 	defaultTasks, defaultMachines = 32, 64
-	// silentAfter is when an attempt whose polls get no answer is taken for lost. It goes on, in case it is not.
-	silentAfter = 1500 * time.Millisecond
-	// remembered is how many of the last wins set the usual rate. A first backup may have a million.
-	remembered = 256
-	// raceAfter is the least age of an attempt that counts as slow.
-	raceAfter = time.Second
-	// paceWindow is the time over which an attempt's present rate is taken. It is longer than a task waits for its first frames.
-	paceWindow = 2 * time.Second
+	// A worker gets at most one task for each leastTaskCores, however many the job asks for.
+	leastTaskCores = 4
+	// An attempt whose polls get no answer for silentAfter is taken for lost. It goes on, in case it is not.
+	// If one answers after all, the job waits longer from then on, up to longestSilence.
+	silentAfter, longestSilence = 1500 * time.Millisecond, 6 * time.Second
 
 	// A worker rests after a failure, and for twice as long after each further one.
 	firstRest, longestRest = 100 * time.Millisecond, 2 * time.Second
@@ -58,9 +55,9 @@ type schedule struct {
 	// lostWork says that an attempt has been ended for the silence of a root or of this driver, which were only slow. Busy
 	// cores or links would do that to attempt after attempt, so from then on none is watched. The polls read it too.
 	lostWork atomic.Bool
-	// These describe the attempts that have won.
-	durations []time.Duration
-	rates     []float64
+	// silence is how long an attempt may go without an answer before it is taken for lost.
+	silence time.Duration
+	wins    winHistory
 }
 
 type workerState struct {
@@ -94,6 +91,8 @@ type attempt struct {
 	worker       *workerState
 	began, heard time.Time
 	written      task.Written
+	// start is how long it is known to have written nothing.
+	start time.Duration
 	// marks are its reports of the last paceWindow, and one before those.
 	marks []mark
 	// ending says that it has received nearly all of its range. It is relieved once its place has gone to a successor.
@@ -104,56 +103,27 @@ type attempt struct {
 	watched bool // as in task.Task
 }
 
-func (a *attempt) isSilent(now time.Time) bool { return now.Sub(a.heard) >= silentAfter }
+func (s *schedule) isSilent(a *attempt, now time.Time) bool { return now.Sub(a.heard) >= s.silence }
 
-// A mark is the work that an attempt had done at some time.
-type mark struct {
-	at   time.Time
-	work int64
-}
-
-// work is in the units of result.ByWork. Samples alone go four times as fast for one metric as for another.
-func (a *attempt) work() int64 { return a.written.Samples/2 + a.written.Bytes }
-
-// hear takes the answer to a poll.
-func (a *attempt) hear(status task.Status, now time.Time) {
+// hear takes the answer to a poll. An answer after a silence shows that live workers are that slow, as on busy cores.
+func (s *schedule) hear(a *attempt, status task.Status, now time.Time) {
+	if s.isSilent(a, now) {
+		s.silence = min(2*now.Sub(a.heard), longestSilence)
+	}
 	a.heard, a.ending = now, a.ending || status.Ending
-	if status.Samples > a.written.Samples {
-		a.written = status.Written
-	}
-	a.marks = append(a.marks, mark{now, a.work()})
-	for len(a.marks) > 1 && now.Sub(a.marks[1].at) >= paceWindow {
-		a.marks = a.marks[1:]
-	}
+	a.noteProgress(status.Written, now)
 }
 
-func (a *attempt) rateSince(m mark, now time.Time) float64 {
-	return float64(a.work()-m.work) / max(now.Sub(m.at), time.Millisecond).Seconds()
-}
-
-func (a *attempt) rate(now time.Time) float64 { return a.rateSince(mark{at: a.began}, now) }
-
-// pace is the present rate. The mean would long hide that a worker has slowed down.
-func (a *attempt) pace(now time.Time) float64 {
-	if len(a.marks) == 0 || now.Sub(a.marks[0].at) < paceWindow {
-		return a.rate(now)
-	}
-	return a.rateSince(a.marks[0], now)
-}
-
-func newSchedule(workers []task.Worker, lanes []int, tasks int, patience time.Duration) *schedule {
-	s := &schedule{tasks: tasks, patience: patience, reports: make(map[report]*testimony)}
+func newSchedule(workers []task.Worker, lanes []*laneSchedule, tasks int, patience time.Duration) *schedule {
+	s := &schedule{tasks: tasks, patience: patience, lanes: lanes, silence: silentAfter, reports: make(map[report]*testimony)}
 	for _, w := range workers {
-		s.workers = append(s.workers, &workerState{Worker: w, slots: slots(w)})
-	}
-	for _, index := range lanes {
-		s.lanes = append(s.lanes, &laneSchedule{index: index})
+		s.workers = append(s.workers, &workerState{Worker: w, slots: slots(w, leastTaskCores)})
 	}
 	return s
 }
 
-// slots returns how many tasks w has the cores for.
-func slots(w task.Worker) int { return max(1, w.Cores/task.Cores) }
+// slots returns how many tasks of so many cores w has the cores for.
+func slots(w task.Worker, taskCores int) int { return max(1, w.Cores/taskCores) }
 
 // preferred returns the workers that are no standbys, or all if there are none.
 func preferred(workers []task.Worker) []task.Worker {
@@ -163,13 +133,13 @@ func preferred(workers []task.Worker) []task.Worker {
 	return workers
 }
 
-// tasksFor returns how many tasks keep the workers' machines busy.
-func tasksFor(workers []task.Worker) (tasks int) {
+// tasksFor returns how many tasks of so many cores keep the workers' machines busy.
+func tasksFor(workers []task.Worker, taskCores int) (tasks int) {
 	busy := make(map[string]int)
 	for _, w := range preferred(workers) {
-		for range slots(w) {
+		for range slots(w, taskCores) {
 			if busy[w.Machine] < w.MachineCores {
-				busy[w.Machine] += min(w.Cores, task.Cores)
+				busy[w.Machine] += min(w.Cores, taskCores)
 				tasks++
 			}
 		}
@@ -192,10 +162,10 @@ func (s *schedule) done() bool { return len(s.lanes) == 0 }
 func (s *schedule) next(now time.Time) *attempt {
 	answering, counted, lost := 0, 0, s.lostSites(now)
 	for _, a := range s.running {
-		if a.relieved || lost[a.worker.Site] && a.isSilent(now) {
+		if a.relieved || lost[a.worker.Site] && s.isSilent(a, now) {
 			continue
 		}
-		if counted++; !a.isSilent(now) {
+		if counted++; !s.isSilent(a, now) {
 			answering++
 		}
 	}
@@ -210,7 +180,7 @@ func (s *schedule) next(now time.Time) *attempt {
 // the link until it has heard every shard. A task takes most of a server's memory, so this needs a second on that machine.
 func (s *schedule) relieve(now time.Time) *attempt {
 	for _, a := range s.running {
-		if !s.overlaps || !a.ending || a.relieved || a.isSilent(now) || s.isRunning(a.predecessor) {
+		if !s.overlaps || !a.ending || a.relieved || s.isSilent(a, now) || s.isRunning(a.predecessor) {
 			continue
 		}
 		successor := s.assign(now, func(w *workerState) bool {
@@ -255,7 +225,7 @@ func (s *schedule) start(lane *laneSchedule, worker *workerState, now time.Time)
 func (s *schedule) unattended(now time.Time) (lanes []*laneSchedule) {
 	attended := make(map[*laneSchedule]bool, len(s.running))
 	for _, a := range s.running {
-		attended[a.lane] = attended[a.lane] || !a.isSilent(now)
+		attended[a.lane] = attended[a.lane] || !s.isSilent(a, now)
 	}
 	for _, lane := range s.lanes {
 		if !attended[lane] {
@@ -264,33 +234,6 @@ func (s *schedule) unattended(now time.Time) (lanes []*laneSchedule) {
 	}
 	return lanes
 }
-
-// slowest returns the lane whose only attempt is furthest below half the usual rate. One that is merely
-// long is left alone, since a rival would have as far to go.
-//
-// While other lanes wait, a race takes a worker from them. Then the attempt must be twice as slow again,
-// and slower than those beside it too, since writes or the store may have slowed them all.
-func (s *schedule) slowest(othersWait bool, now time.Time) (lane *laneSchedule) {
-	if len(s.rates) == 0 || len(s.running) == 0 {
-		return nil
-	}
-	least, age := median(s.rates)/2, max(median(s.durations)/2, raceAfter)
-	if othersWait {
-		var present []float64
-		for _, a := range s.running {
-			present = append(present, a.pace(now))
-		}
-		least = min(median(s.rates), median(present)) / 4
-	}
-	for _, a := range s.running {
-		if now.Sub(a.began) >= age && a.pace(now) < least && len(s.attemptsAt(a.lane)) == 1 {
-			lane, least = a.lane, a.pace(now)
-		}
-	}
-	return lane
-}
-
-func median[T cmp.Ordered](values []T) T { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
 func (s *schedule) attemptsAt(lane *laneSchedule) []*attempt {
 	return slices.DeleteFunc(slices.Clone(s.running), func(a *attempt) bool { return a.lane != lane })
@@ -305,7 +248,7 @@ func (s *schedule) pick(lane *laneSchedule, now time.Time, suits func(*workerSta
 		if !a.relieved {
 			onMachine[a.worker.Machine]++
 		}
-		if a.isSilent(now) || a.lane == lane {
+		if s.isSilent(a, now) || a.lane == lane {
 			onWorker[a.worker], suspect[a.worker.Machine] = a.worker.slots, 1
 		}
 	}
@@ -330,7 +273,7 @@ func (s *schedule) pick(lane *laneSchedule, now time.Time, suits func(*workerSta
 
 // isLost reports whether a worker seems dead or frozen. One that is slow, or has no memory to spare, is worth waiting for.
 func (s *schedule) isLost(w *workerState, now time.Time) bool {
-	return now.Sub(w.lost) < suspectFor || slices.ContainsFunc(s.running, func(a *attempt) bool { return a.worker == w && a.isSilent(now) })
+	return now.Sub(w.lost) < suspectFor || slices.ContainsFunc(s.running, func(a *attempt) bool { return a.worker == w && s.isSilent(a, now) })
 }
 
 // isRunning is false for an attempt that has lost.
@@ -354,18 +297,15 @@ func (s *schedule) won(a *attempt, missing []int, laneDone bool, now time.Time) 
 	for _, loser := range losers {
 		s.drop(loser)
 		if loser.began.Before(a.began) {
-			loser.restWorker(now)
-			if loser.isSilent(now) {
+			s.restWorker(loser, now)
+			if s.isSilent(loser, now) {
 				loser.worker.lost = now
 			}
 		}
 	}
 	*a.worker, *a.lane = workerState{Worker: a.worker.Worker, slots: a.worker.slots}, laneSchedule{index: a.lane.index}
 	s.recalled = false
-	if a.written.Samples > 0 {
-		older := max(len(s.rates)-remembered+1, 0)
-		s.durations, s.rates = append(s.durations[older:], now.Sub(a.began)), append(s.rates[older:], a.rate(now))
-	}
+	s.wins.add(a, now)
 	if laneDone {
 		s.lanes = slices.DeleteFunc(s.lanes, func(lane *laneSchedule) bool { return lane == a.lane })
 	}
@@ -415,7 +355,7 @@ func (s *schedule) failed(a *attempt, err error, now time.Time) error {
 	} else if a.heard.After(a.began) && a.heard.After(s.heard) {
 		s.heard = a.heard
 	}
-	a.restWorker(now)
+	s.restWorker(a, now)
 	w.retired = now.Sub(w.failing) >= patience
 	switch {
 	case a.lane.breaks >= maxBreaks:
@@ -454,11 +394,11 @@ func (s *schedule) recall() bool {
 }
 
 // restWorker keeps the worker of a failed attempt from the next. One that was silent would hold that up too.
-func (a *attempt) restWorker(now time.Time) {
+func (s *schedule) restWorker(a *attempt, now time.Time) {
 	w := a.worker
 	w.rest = min(max(2*w.rest, firstRest), longestRest)
 	w.failed, w.restsUntil = now, now.Add(w.rest)
-	if a.isSilent(now) {
+	if s.isSilent(a, now) {
 		w.restsUntil = now.Add(suspectFor)
 	}
 }

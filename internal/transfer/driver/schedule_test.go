@@ -16,7 +16,7 @@ func playOutages(work time.Duration, down map[string][][2]int, code func(second 
 	for _, name := range []string{"a", "b"}[:len(down)] {
 		workers = append(workers, task.Worker{Name: name, Machine: name, Cores: 1, MachineCores: 1})
 	}
-	s, began := newSchedule(workers, []int{0}, 1, 30*time.Second), time.Unix(1, 0)
+	s, began := newSchedule(workers, lanes(1, 1), 1, 30*time.Second), time.Unix(1, 0)
 	var a *attempt
 next:
 	for now := began; ; now = now.Add(100 * time.Millisecond) {
@@ -70,7 +70,7 @@ func TestAJobGivesUpOnlyWhenNoWorkerHasAnsweredForItsPatience(t *testing.T) {
 
 func TestTheRootsPausesCostAJobOneAttempt(t *testing.T) {
 	paused := fault.New(fault.Unavailable, "the root was silent").Because(fault.CallerPaused)
-	s, now := newSchedule(fleet(2, 8, 1, 8), []int{0}, 1, 0), time.Unix(1, 0)
+	s, now := newSchedule(fleet(2, 8, 1, 8), lanes(1, 1), 1, 0), time.Unix(1, 0)
 	first := s.next(now)
 	first.written.Samples = 1
 	if err := s.failed(first, paused, now); !first.watched || err != nil || first.lane.breaks > 0 {
@@ -87,7 +87,7 @@ func TestTheRootsPausesCostAJobOneAttempt(t *testing.T) {
 
 func TestAJobEndsSoonIfEveryWorkerIsTooSmall(t *testing.T) {
 	refusal := &fault.Error{Code: fault.MemoryBudget, Reason: fault.TooSmall}
-	s, began := newSchedule(fleet(2, 8, 1, 8), inTurn(make([]Range, 16)), 4, 30*time.Second), time.Unix(1, 0)
+	s, began := newSchedule(fleet(2, 8, 1, 8), lanes(16, 4), 4, 30*time.Second), time.Unix(1, 0)
 	for now := began; now.Sub(began) < time.Minute; now = now.Add(time.Second) {
 		for a := s.next(now); a != nil; a = s.next(now) {
 			a.heard = began.Add(time.Hour)
@@ -98,6 +98,8 @@ func TestAJobEndsSoonIfEveryWorkerIsTooSmall(t *testing.T) {
 	}
 	t.Error("the job still waits for memory after a minute")
 }
+
+func lanes(ranges, tasks int) []*laneSchedule { return inTurn(make([]Range, ranges), tasks) }
 
 // fleet returns the workers of equal machines.
 func fleet(machines, machineCores, workersEach, cores int) (workers []task.Worker) {
@@ -115,20 +117,21 @@ func TestTasksFollowTheCoresAndSpreadEvenly(t *testing.T) {
 		want    int
 	}{
 		"one core":                     {fleet(1, 1, 1, 1), 1},
-		"one large worker":             {fleet(1, 32, 1, 32), 8},
-		"workers that share the cores": {fleet(1, 8, 10, 8), 2},
+		"one large worker":             {fleet(1, 32, 1, 32), 2},
+		"workers that share the cores": {fleet(1, 8, 10, 8), 1},
 		"workers of one core":          {fleet(1, 8, 10, 1), 8},
-		"16 machines":                  {fleet(16, 8, 4, 8), 32},
+		"16 machines":                  {fleet(16, 8, 4, 8), 16},
+		"a site of 8 large machines":   {fleet(8, 32, 2, 32), 16},
 		"10 large machines":            {fleet(10, 64, 4, 64), 30},
 		"24 machines":                  {fleet(24, 8, 4, 8), 24},
 		"40 machines":                  {fleet(40, 8, 4, 8), 40},
 		"200 machines":                 {fleet(200, 8, 1, 8), defaultMachines},
 	} {
-		tasks := tasksFor(test.workers)
+		tasks := tasksFor(test.workers, task.Cores)
 		if tasks != test.want {
 			t.Errorf("%s: %d tasks, want %d", name, tasks, test.want)
 		}
-		s, now := newSchedule(test.workers, inTurn(make([]Range, rangesPerTask*tasks)), tasks, time.Minute), time.Unix(1, 0)
+		s, now := newSchedule(test.workers, lanes(maxRounds*tasks, tasks), tasks, time.Minute), time.Unix(1, 0)
 		onMachine := map[string]int{}
 		for a := s.next(now); a != nil; a = s.next(now) {
 			onMachine[a.worker.Machine]++
@@ -138,5 +141,24 @@ func TestTasksFollowTheCoresAndSpreadEvenly(t *testing.T) {
 				t.Errorf("%s: machine %s has %d of the %d tasks", name, machine, n, tasks)
 			}
 		}
+	}
+}
+
+func TestAJobWaitsLongerOnceASilentWorkerHasAnswered(t *testing.T) {
+	s, now := newSchedule(fleet(2, 4, 1, 4), lanes(2, 1), 1, time.Minute), time.Unix(1, 0)
+	first := s.next(now)
+	now = now.Add(silentAfter)
+	copied := s.next(now)
+	if copied == nil || copied.lane != first.lane {
+		t.Fatalf("the first silence is followed by the attempt %+v", copied)
+	}
+	s.hear(first, task.Status{}, now)
+	s.won(first, nil, true, now)
+	second := s.next(now)
+	if a := s.next(now.Add(silentAfter)); a != nil {
+		t.Errorf("the same silence again gets lane %d a copy", a.lane.index)
+	}
+	if a := s.next(now.Add(2 * silentAfter)); a == nil || a.lane != second.lane {
+		t.Errorf("twice that silence is followed by the attempt %+v", a)
 	}
 }

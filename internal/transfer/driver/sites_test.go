@@ -19,7 +19,7 @@ func inThreeSites() *schedule {
 			})
 		}
 	}
-	return newSchedule(workers, make([]int, 100), tasksFor(workers), 30*time.Second)
+	return newSchedule(workers, lanes(100, 8), tasksFor(workers, task.Cores), 30*time.Second)
 }
 
 // answeringAfter runs a schedule for a time in which the workers that are gone say nothing. It counts the others' tasks by site.
@@ -29,7 +29,7 @@ func answeringAfter(s *schedule, now *time.Time, length time.Duration, isGone fu
 		clear(sites)
 		for _, a := range s.running {
 			if !isGone(a.worker) {
-				a.hear(task.Status{}, *now)
+				s.hear(a, task.Status{}, *now)
 				sites[a.worker.Site]++
 			}
 		}

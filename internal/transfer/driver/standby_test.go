@@ -14,7 +14,7 @@ func TestAStandbyGetsATaskOnlyWhileEveryWorkerIsLost(t *testing.T) {
 		{Name: "worker-0", Machine: "a", Cores: 4, MachineCores: 16},
 		{Name: "worker-1", Machine: "a", Cores: 4, MachineCores: 16},
 	}
-	if tasks := tasksFor(workers); tasks != 2 {
+	if tasks := tasksFor(workers, task.Cores); tasks != 2 {
 		t.Errorf("the job has %d tasks at once", tasks)
 	}
 	type fate = func(*schedule, *attempt, time.Time)
@@ -22,7 +22,7 @@ func TestAStandbyGetsATaskOnlyWhileEveryWorkerIsLost(t *testing.T) {
 		return func(s *schedule, a *attempt, now time.Time) { _ = s.failed(a, fault.New(code, "refused"), now) }
 	}
 	var (
-		work   = func(_ *schedule, a *attempt, now time.Time) { a.hear(task.Status{}, now) }
+		work   = func(s *schedule, a *attempt, now time.Time) { s.hear(a, task.Status{}, now) }
 		freeze = func(*schedule, *attempt, time.Time) {}
 		die    = fail(fault.Unavailable)
 		full   = fail(fault.MemoryBudget)
@@ -38,11 +38,11 @@ func TestAStandbyGetsATaskOnlyWhileEveryWorkerIsLost(t *testing.T) {
 		"dead, and a frozen": {[2]fate{die, freeze}, true},
 	} {
 		now := time.Unix(1e9, 0)
-		s := newSchedule(workers, []int{0, 1, 2, 3}, 3, time.Minute)
+		s := newSchedule(workers, lanes(4, 3), 3, time.Minute)
 		attempts := []*attempt{s.next(now), s.next(now)}
 		now = now.Add(silentAfter)
 		for i, a := range attempts {
-			tc.fates[i](s, a, now)
+			tc.fates[i](s, a, now.Add(-time.Millisecond))
 		}
 		if next := s.next(now); (next != nil && next.worker.Standby) != tc.wantStandby {
 			t.Errorf("%s: the next attempt is %+v", name, next)

@@ -66,3 +66,21 @@ func TestAPollCanMakeATaskOutlastSlowPolls(t *testing.T) {
 		}
 	})
 }
+
+func TestAWorkersOwnDelayIsNoSilenceOfItsDriver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancelCause(t.Context())
+		defer cancel(nil)
+		w := watchDriver(task.Task{Watched: true}, cancel)
+		defer w.stop()
+		answered := w.notePoll(false)
+		time.Sleep(3 * time.Second)
+		answered()
+		if time.Sleep(watchedGap - time.Millisecond); ctx.Err() != nil {
+			t.Errorf("the task ends before its driver has had time to poll again: %v", context.Cause(ctx))
+		}
+		if time.Sleep(2 * time.Millisecond); fault.ReasonOf(context.Cause(ctx)) != fault.CallerPaused {
+			t.Errorf("the task outlives the driver's own silence: %v", context.Cause(ctx))
+		}
+	})
+}

@@ -14,9 +14,10 @@ import (
 const (
 	// maxFileBytes ends a task inside its range. It bounds the work that a failure loses.
 	// The next task fetches again all that this one has read ahead, so usual ranges must stay below it.
-	maxFileBytes = 2 << 30
+	maxFileBytes = 4 << 30
 	// maxEncoders keep up with the one goroutine that merges, on any kind of series.
-	maxEncoders = 6
+	// Those beyond usualEncoders are given up before row groups become much smaller.
+	maxEncoders, usualEncoders = 10, 6
 	// runBytes cuts a series that comes in many small pieces, which a batch would else hold whole.
 	runBytes = 128 << 10
 	// batchBytesPerSample ends a batch of samples that hardly compress.
@@ -58,11 +59,13 @@ func sizeTask(ledger *flow.Ledger, cores int, columns table.Columns, layout tabl
 	s := taskSize{
 		columns: columns, layout: layout, resampling: resampling,
 		encoders: min(cores, maxEncoders), blockSamples: parquet.BlockSamples, footerBytes: 16 << 20,
-		parts: 5, partBytes: s3.PartBytes,
+		parts: max(5, min(cores, maxEncoders)-2), partBytes: s3.PartBytes,
 		socketBytes: cmp.Or(2*SocketBytes(ledger), tunedSocketBytes), // Linux doubles a cap
 	}
 	for s.bytes() > ledger.Free(flow.Large)/2 {
 		switch {
+		case s.encoders > usualEncoders && s.blockSamples < parquet.BlockSamples:
+			s.encoders--
 		case s.blockSamples > parquet.BlockSamples/4:
 			s.blockSamples, s.footerBytes = s.blockSamples/2, s.footerBytes/2
 		case s.parts > 2:

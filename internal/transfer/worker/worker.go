@@ -24,17 +24,6 @@ import (
 	"kestrelgrid.example/sluice/internal/transfer/encode"
 )
 
-// driverSilence returns when and how a task ends if its driver is frozen, or cut off with its connections open.
-// A watched one is free within a second, since a driver that had only paused repeats it and blames nobody.
-// One that saves is not cut so soon, since its count of what it has saved would be lost.
-func driverSilence(t task.Task, isWatched bool) (time.Duration, error) {
-	limit, reason := 10*time.Second, fault.Reason("")
-	if isWatched && (t.Day == nil || !t.Day.Action.Saves()) {
-		limit, reason = task.PollWait+600*time.Millisecond, fault.CallerPaused
-	}
-	return limit, fault.New(fault.Unavailable, "the task's driver was silent for %v", limit).Because(reason)
-}
-
 // A Worker does the tasks of in-cluster exports on a query server.
 // It has no credentials, and keeps nothing after a task.
 type Worker struct {
@@ -88,18 +77,8 @@ func (w *Worker) supervise(
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	running := &runningTask{worker: w, cancel: cancel, signatures: newSignatures(partBytes), list: newBacklog(), news: make(chan struct{}, 1)}
-	running.isWatched.Store(t.Watched)
-	silence := func() (time.Duration, error) { return driverSilence(t, running.isWatched.Load()) }
-	patience, _ := silence()
-	abandoned := time.AfterFunc(patience, func() {
-		_, silent := silence()
-		cancel(silent)
-	})
-	defer abandoned.Stop()
-	running.notePoll = func() {
-		patience, _ := silence()
-		abandoned.Reset(patience)
-	}
+	running.driver = watchDriver(t, cancel)
+	defer running.driver.stop()
 	running.sourcesMemory = w.Ledger.Empty(flow.Overdraft)
 	defer running.releaseSources()
 	if _, exists := w.tasks.LoadOrStore(t.ID, running); exists {
@@ -137,7 +116,7 @@ func (w *Worker) explain(err error) error {
 // IsWatched reports whether a running task may still be ended for its root's silence.
 func (w *Worker) IsWatched(id string) bool {
 	found, ok := w.tasks.Load(id)
-	return !ok || found.(*runningTask).isWatched.Load()
+	return !ok || found.(*runningTask).driver.isWatched()
 }
 
 // Poll hands a task its signatures, and returns its status.
@@ -147,10 +126,7 @@ func (w *Worker) Poll(ctx context.Context, poll task.Poll) task.Status {
 		return task.Status{}
 	}
 	running := found.(*runningTask)
-	if poll.Unwatch {
-		running.isWatched.Store(false)
-	}
-	running.notePoll()
+	defer running.driver.notePoll(poll.Unwatch)()
 	running.signatures.accept(poll)
 	if poll.Sources != nil {
 		running.renewSources(poll.Sources)
@@ -177,8 +153,7 @@ func (w *Worker) Poll(ctx context.Context, poll task.Poll) task.Status {
 type runningTask struct {
 	worker     *Worker
 	cancel     context.CancelCauseFunc
-	notePoll   func()
-	isWatched  atomic.Bool
+	driver     *driverWatch
 	sources    atomic.Pointer[[]string]
 	signatures *signatures
 	list       *backlog
