@@ -163,6 +163,20 @@ groups:
           summary: "{{ $labels.instance }} answered writes with {{ $labels.code }}, and their senders drop those samples."
           runbook_url: docs/runbooks.md#sluicewritesrefused
 
+      - alert: SluicePointsRefused
+        expr: increase(sluice_unsaved_samples_total{endpoint="otlp"}[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} refuses some of OpenTelemetry's points as {{ $labels.reason }}."
+          runbook_url: docs/runbooks.md#sluicepointsrefused
+
+      - alert: SluiceSamplesInTheFuture
+        expr: increase(sluice_future_samples_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} gets samples from the future, so a sender's clock may be wrong."
+          runbook_url: docs/runbooks.md#sluicesamplesinthefuture
+
       - alert: SluiceSenderAtLimit
         expr: max by (token) (max_over_time(sluice_token_at_series_limit[5m])) == 1
         labels: {severity: ticket}

@@ -114,6 +114,29 @@ tests:
       - {eval_time: 30m, alertname: SluiceWritesRefused}
       - {eval_time: 20m, alertname: SluiceWritesFailing}
 
+  - name: a clock that runs ahead is an alert, and so is a partial success
+    interval: 1m
+    input_series:
+      - {series: 'sluice_future_samples_total{instance="root"}', values: 0x5 3x90}
+      - {series: 'sluice_unsaved_samples_total{instance="root", endpoint="otlp", reason="unsupported"}', values: 0x5 3x90}
+      - {series: 'sluice_unsaved_samples_total{instance="root", endpoint="influx", reason="ignored_text"}', values: 0+1x90}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: SluiceSamplesInTheFuture
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: root}
+            exp_annotations:
+              summary: root gets samples from the future, so a sender's clock may be wrong.
+              runbook_url: docs/runbooks.md#sluicesamplesinthefuture
+      - {eval_time: 80m, alertname: SluiceSamplesInTheFuture}
+      - eval_time: 10m
+        alertname: SluicePointsRefused
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: root, endpoint: otlp, reason: unsupported}
+            exp_annotations:
+              summary: root refuses some of OpenTelemetry's points as unsupported.
+              runbook_url: docs/runbooks.md#sluicepointsrefused
+
   - name: a disk that fills is an alert, and a steady one is not
     interval: 1m
     input_series:

@@ -75,7 +75,7 @@ func newQueryServer(n *node) (*queryServer, error) {
 		Engine: q.engine, Coordinator: q.writer, Topology: n.topology, Ledger: n.ledger,
 		Log: n.Log, Metrics: n.metrics, Outcomes: outcomes, Cancelled: cancelled,
 	})
-	ingest.Register(n.mux, ingest.Config{Coordinator: q.writer, Ledger: n.ledger, Log: n.Log, Outcomes: outcomes})
+	ingest.Register(n.mux, ingest.Config{Coordinator: q.writer, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics, Outcomes: outcomes})
 	withdraw.Register(n.mux, q.writer)
 	n.handler = withdraw.NameAttempts(n.mux, q.writer)
 	service := status.New(status.Config{

@@ -1,11 +1,12 @@
 // Package body reads the bodies of HTTP requests within limits on time and memory.
 //
 // A sender may stall, lie about its length, or send a few bytes that expand to gigabytes. So a
-// [Reader] ends a body that pauses or trickles, and a [Snappy] body is read in three steps:
+// [Reader] ends a body that pauses or trickles, and an [Encoded] body is read in three steps:
 //
 //  1. [BeginSnappy] reads only the first bytes, which state the size of the content.
+//     Gzip states it last, so [ReadGzip] reads the whole body, without decompressing it.
 //  2. The caller works out all the memory that the request will need, and chooses a pool.
-//  3. [Snappy.Expand] queues once for that memory, and only then decompresses.
+//  3. [Encoded.Expand] queues once for that memory, and only then decompresses.
 //
 // No request holds decompressed bytes while it waits for more memory, so requests cannot deadlock.
 package body

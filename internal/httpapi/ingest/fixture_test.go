@@ -40,7 +40,7 @@ func newFixture(t testing.TB) *fixture {
 
 // newIdleFixture is newFixture without a socket.
 func newIdleFixture(t testing.TB) *fixture {
-	cfg := Config{Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Log: slog.New(slog.DiscardHandler)}
+	cfg := Config{Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
 	cfg.Outcomes = respond.NewOutcomes(cfg.Log, prometheus.NewRegistry())
 	runEdit := func(ctx context.Context, _ string, edit write.Edit) error { return edit.Run(ctx) }
 	f := &fixture{server: newServer(cfg, inBatches(saveNothing), runEdit), t: t, mux: route.NewMux()}

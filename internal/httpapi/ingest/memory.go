@@ -1,14 +1,21 @@
 package ingest
 
 import (
+	"errors"
+
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/httpapi/body"
 )
+
+// leastSavingBytes is what the coordinator may need for the smallest message.
+const leastSavingBytes = 128 << 10
 
 // limits are a server's limits on one request, in bytes.
 type limits struct {
 	// body and message are the most that a request may take compressed, and decompressed.
 	body, message int
+	// wholeBody is the most for a body that is read whole before its request queues.
+	wholeBody int
 	// ordinary is the largest request that is not bulk.
 	ordinary int
 	// saving is the most that a request reserves for the coordinator. One that needs more is saved in several writes.
@@ -23,18 +30,33 @@ func limitsFor(ledger *flow.Ledger) limits {
 	message := min(128, bulk*3/5/mebibyte) * mebibyte
 	return limits{
 		body: min(message, bulk*2/5/mebibyte*mebibyte), message: message,
-		ordinary: min(8*mebibyte, int(ledger.Own(flow.Saving)/2)), saving: int64(min(16*mebibyte, bulk/5)),
+		wholeBody: min(32*mebibyte, int(ledger.Limit(flow.Bodies))/2/mebibyte*mebibyte),
+		ordinary:  min(8*mebibyte, int(ledger.Own(flow.Saving)/2)), saving: int64(min(16*mebibyte, bulk/5)),
 	}
 }
 
 // readMessage reads a request into m. The request queues once, for all the memory that it will need.
 func (s *server) readMessage(reader *body.Reader, m *message) error {
-	compressed, err := body.BeginSnappy(reader, s.ledger, s.limits.body, s.limits.message)
+	compressed, err := m.format.begin(reader, s.ledger, s.limits)
 	if err != nil {
 		return err
 	}
 	defer compressed.Release()
 
+	err = s.expand(compressed, m)
+	if errors.Is(err, body.ErrUnderstated) {
+		if err = compressed.Recount(); err == nil {
+			err = s.expand(compressed, m)
+		}
+	}
+	if err == nil {
+		m.next, err = m.open(m.content.Bytes)
+	}
+	return err
+}
+
+// expand gives m its memory and its content.
+func (s *server) expand(compressed *body.Encoded, m *message) error {
 	m.bodyBytes, m.contentBytes = min(compressed.MaxLen, compressed.DecodedLen), compressed.DecodedLen
 	m.decodingBytes = m.format.decodingBytes(m.contentBytes)
 	pool, work := s.poolFor(compressed, m)
@@ -47,17 +69,16 @@ func (s *server) readMessage(reader *body.Reader, m *message) error {
 	if err != nil {
 		return err
 	}
-	m.content, m.memory = content.Detach(), content.Memory
+	m.content, m.memory, m.encoding = content.Detach(), content.Memory, compressed.Encoding
 	if pool == flow.Saving {
 		m.compressed = compressed.Detach()
 	}
-	m.next, err = m.format.open(m.content.Bytes)
-	return err
+	return nil
 }
 
 // poolFor returns where a request is saved, and what it needs there beside its content. An ordinary
 // request fits its pools' own bytes, so it never waits for queries, which may hold the rest for hours.
-func (s *server) poolFor(compressed *body.Snappy, m *message) (pool flow.Pool, work int64) {
+func (s *server) poolFor(compressed *body.Encoded, m *message) (pool flow.Pool, work int64) {
 	saving := min(m.format.savingBytes(m.contentBytes), s.limits.saving)
 	kept := compressed.WholeSize() + m.decodingBytes
 	room := s.ledger.Own(flow.Saving) - body.BlockSize(m.contentBytes) - kept

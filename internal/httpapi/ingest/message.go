@@ -17,6 +17,8 @@ import (
 
 // A format is what a protocol contributes to a write: how its messages are decoded, and what that costs.
 type format interface {
+	// begin reads enough of a body to know the size of its message.
+	begin(*body.Reader, *flow.Ledger, limits) (*body.Encoded, error)
 	// decodingBytes returns the memory that a decoder needs, beside a message of that size.
 	decodingBytes(messageBytes int) int64
 	// savingBytes returns enough for the coordinator to take a whole message, even one of series
@@ -35,10 +37,11 @@ type decoder func() (series.Key, *chunk.Samples, error)
 // A request spends nearly all its time waiting for its shards. So once it has been read to its end,
 // it keeps at most its compressed body, which is a fifth of the content.
 type message struct {
-	ledger *flow.Ledger
-	tally  *receipt
-	quota  *token.SeriesQuota
-	format format
+	ledger   *flow.Ledger
+	tally    *receipt
+	quota    *token.SeriesQuota
+	format   format
+	encoding body.Encoding
 	// compressed is empty unless the request can be read again.
 	compressed, content body.Block
 	// memory covers both, decodingBytes, and the writes.
@@ -52,7 +55,10 @@ type message struct {
 	given int // series, in the last Read
 }
 
-// saveAll saves all of m, one write after the other, and returns the request's answer.
+// open returns a decoder of m's content.
+func (m *message) open(content []byte) (decoder, error) { return m.format.open(content) }
+
+// saveAll saves all of m, one write after the other. What is refused for good is no error, but counted in m.tally.
 func (m *message) saveAll(ctx context.Context, save saveFunc) error {
 	for m.next != nil {
 		switch result, err := save(ctx, m, m.prepaid()); {
@@ -64,7 +70,7 @@ func (m *message) saveAll(ctx context.Context, save saveFunc) error {
 			return fault.New(fault.Unavailable, "%v", err).Because(fault.ReasonOf(err))
 		}
 	}
-	return m.tally.err()
+	return nil
 }
 
 // prepaid returns what is reserved for a write.
@@ -79,25 +85,26 @@ func (m *message) Read(add func(series.Key, *chunk.Samples) bool) {
 		switch {
 		case err == nil:
 			m.given++
+			m.tally.checkClock(key, samples)
 			more = add(key, samples)
 		case errors.Is(err, io.EOF):
 			m.next = nil
 			return
 		default:
-			m.tally.refuse(err)
+			m.tally.leaveOut(err)
 		}
 	}
 }
 
 // scope returns what a replacement may change. It must come before the first Read.
 func (m *message) scope() (_ wire.Scope, err error) {
-	preview := message{next: m.next, tally: new(receipt)}
+	preview := message{next: m.next, tally: &receipt{horizon: series.MaxTime}}
 	scope := write.ScopeOf(preview.Read, func(bytes int64) (err error) {
 		m.scopeMemory.Release()
 		m.scopeMemory, err = m.ledger.Reserve(flow.Background, bytes)
 		return err
 	})
-	m.next, err = m.format.open(m.content.Bytes)
+	m.next, err = m.open(m.content.Bytes)
 	return scope, err
 }
 
@@ -126,12 +133,12 @@ func (m *message) Reread(add func(series.Key)) error {
 		return err
 	}
 	defer memory.Release()
-	content, err := body.DecodeSnappy(m.compressed.Bytes, m.contentBytes)
+	content, err := m.encoding(m.compressed.Bytes, m.contentBytes)
 	if err != nil {
 		return err
 	}
 	defer content.Release()
-	next, err := m.format.open(content.Bytes)
+	next, err := m.open(content.Bytes)
 	if err != nil {
 		return err
 	}

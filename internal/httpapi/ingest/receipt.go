@@ -4,8 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/gateway"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -20,12 +24,49 @@ type receipt struct {
 	cutoff   int64
 	refusals int
 	reasons  []string
+	// leftOut counts what never reached the coordinator, by the reason.
+	leftOut map[gateway.Reason]int
+	// ignoresText is the sender's word that text is no reason for an error.
+	ignoresText bool
+
+	// future counts the samples that lie beyond horizon, and firstFuture describes one.
+	future      int
+	horizon     int64
+	firstFuture string
+}
+
+// leaveOut counts a decoder's refusal.
+func (r *receipt) leaveOut(err error) {
+	reason := reasonOther
+	if refusal, ok := errors.AsType[*gateway.Refusal](err); ok {
+		reason = refusal.Reason
+	}
+	if reason == gateway.Text && r.ignoresText {
+		reason = reasonIgnoredText
+	} else {
+		r.refuse(err)
+	}
+	if r.leftOut == nil {
+		r.leftOut = map[gateway.Reason]int{}
+	}
+	r.leftOut[reason]++
 }
 
 func (r *receipt) refuse(reason error) {
 	r.refusals++
 	if len(r.reasons) < shownRefusals {
 		r.reasons = append(r.reasons, reason.Error())
+	}
+}
+
+// checkClock counts the samples that lie far in the future. They are saved all the same, since forecasts lie there too.
+func (r *receipt) checkClock(key series.Key, samples *chunk.Samples) {
+	for _, t := range samples.Times {
+		if t > r.horizon && t <= series.MaxTime {
+			if r.future++; r.future == 1 {
+				r.firstFuture = fmt.Sprintf("%.300s at %s", key.String(), time.UnixMilli(t).UTC().Format(time.RFC3339))
+			}
+		}
 	}
 }
 
@@ -44,13 +85,14 @@ func (r *receipt) add(result write.Result) {
 }
 
 // err returns the answer to a request that was worked through: nil if all was saved.
+// Its first line names a cause, since Prometheus logs no other.
 func (r *receipt) err() error {
 	if r.refusals == 0 {
 		return nil
 	}
+	reasons := strings.Join(r.reasons, "\n")
 	if more := r.refusals - len(r.reasons); more > 0 {
-		r.reasons = append(r.reasons, fmt.Sprintf("and %d more", more))
+		reasons += fmt.Sprintf("\nand %d more", more)
 	}
-	return fault.New(fault.BadRequest, "%d samples were saved, and the rest refused:\n%s",
-		r.saved, strings.Join(r.reasons, "\n"))
+	return fault.New(fault.BadRequest, "%d samples were saved, and the rest refused: %s", r.saved, reasons)
 }

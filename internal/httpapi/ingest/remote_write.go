@@ -1,39 +1,38 @@
 package ingest
 
 import (
-	"context"
-	"crypto/sha256"
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
 	"strconv"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/body"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/httpapi/ticket"
-	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
-	"kestrelgrid.example/sluice/internal/model/token"
-	"kestrelgrid.example/sluice/internal/write"
 )
 
 func (s *server) serveWrite(w http.ResponseWriter, r *http.Request) {
-	s.receive(w, r, "write", func(ctx context.Context, source write.Source, prepaid int64) (write.Result, error) {
-		return s.save(ctx, wire.Samples, source, prepaid)
-	})
+	s.serveRemoteWrite(w, r, "write", (*params.Form).RefuseMisplaced, s.write)
 }
 
-// receive answers a remote write request, whose samples go to save.
-func (s *server) receive(w http.ResponseWriter, r *http.Request, endpoint string, save saveFunc) {
+// serveRemoteWrite answers a request with a message of remote write. refuse checks its parameters, and save works through it.
+func (s *server) serveRemoteWrite(w http.ResponseWriter, r *http.Request, endpoint string,
+	refuse func(*params.Form) error, save func(*http.Request, *body.Reader, format, *receipt) error,
+) {
 	var tally receipt
 	reader, format := body.NewReader(w, r), &remoteWrite{maxSymbols: s.limits.message / bytesPerSymbol}
-	err := s.write(r, reader, format, save, &tally)
-	err = ticket.Offer(w, r, err, "--data-binary @${FILE:?set it to the file with the body}")
+	err := cmp.Or(refuse(params.OfURL(r)), format.readVersion(r))
+	if err == nil {
+		err = save(r, reader, format, &tally)
+	}
+	err = ticket.Offer(w, r, cmp.Or(err, tally.err()), "--data-binary @${FILE:?set it to the file with the body}")
 
 	// Given any of these counts, Prometheus 3 logs an error for each exemplar that they leave out.
 	if err != nil || !format.ignoredExemplars {
@@ -49,7 +48,7 @@ func (s *server) receive(w http.ResponseWriter, r *http.Request, endpoint string
 		w.Header().Set(writeproto.EarliestHeader, strconv.FormatInt(tally.cutoff, 10))
 	}
 	status := statusOf(err)
-	s.outcomes.Record(w, r, endpoint, status, err)
+	s.conclude(w, r, reader, endpoint, &tally, status, err)
 	if err == nil {
 		w.WriteHeader(status)
 		return
@@ -57,40 +56,7 @@ func (s *server) receive(w http.ResponseWriter, r *http.Request, endpoint string
 	if reason := fault.ReasonOf(err); reason == fault.Uncompared {
 		w.Header().Set(writeproto.ReasonHeader, string(reason))
 	}
-	reader.Discard()
 	http.Error(w, err.Error(), status)
-}
-
-// write checks a remote write request, and saves its samples.
-func (s *server) write(r *http.Request, reader *body.Reader, format *remoteWrite, save saveFunc, tally *receipt) (err error) {
-	ctx, began := r.Context(), time.Now()
-	refuse := (*params.Form).RefuseMisplaced
-	isReplacement := r.URL.Path == writeproto.ReplacePath
-	if isReplacement { // which is Sluice's own
-		refuse = (*params.Form).RefuseUnread
-	}
-	if err := refuse(params.OfURL(r)); err != nil {
-		return err
-	}
-	if format.version, err = writeproto.VersionOf(r.Header.Get("Content-Type")); err != nil {
-		return respond.Reject(http.StatusUnsupportedMediaType, "%v", err)
-	}
-	m := &message{ledger: s.ledger, tally: tally, quota: token.SenderOf(ctx).Series(), format: format}
-	defer m.release()
-	if err := s.readMessage(reader, m); err != nil {
-		return err
-	}
-	if !isReplacement || !ticket.IsNeeded(r) {
-		return m.saveAll(ctx, save)
-	}
-	scope, err := m.scope()
-	if err != nil {
-		return err
-	}
-	return s.withTicket(ctx, r.Header.Get(writeproto.TicketHeader), write.Edit{
-		Scope: scope, Hash: sha256.Sum256(m.content.Bytes), BodyBytes: m.bodyBytes, Upload: time.Since(began),
-		Run: func(ctx context.Context) error { return m.saveAll(ctx, save) },
-	})
 }
 
 // bytesPerSymbol is how much of the limit on a message's size each symbol of version 2 uses up.
@@ -102,6 +68,17 @@ type remoteWrite struct {
 	maxSymbols int
 	// ignoredExemplars is set once a decoder has reached the end of a message with exemplars.
 	ignoredExemplars bool
+}
+
+func (f *remoteWrite) readVersion(r *http.Request) (err error) {
+	if f.version, err = writeproto.VersionOf(r.Header.Get("Content-Type")); err != nil {
+		return respond.Reject(http.StatusUnsupportedMediaType, "%v", err)
+	}
+	return nil
+}
+
+func (*remoteWrite) begin(reader *body.Reader, ledger *flow.Ledger, l limits) (*body.Encoded, error) {
+	return body.BeginSnappy(reader, ledger, l.body, l.message)
 }
 
 func (f *remoteWrite) decodingBytes(messageBytes int) int64 {
@@ -116,11 +93,10 @@ func (f *remoteWrite) decodingBytes(messageBytes int) int64 {
 }
 
 func (f *remoteWrite) savingBytes(messageBytes int) int64 {
-	const least = 128 << 10
 	if f.version == writeproto.V2 { // its labels are references
-		return least + 12*int64(messageBytes)
+		return leastSavingBytes + 12*int64(messageBytes)
 	}
-	return least + 6*int64(messageBytes)
+	return leastSavingBytes + 6*int64(messageBytes)
 }
 
 func (f *remoteWrite) open(content []byte) (decoder, error) {

@@ -1,11 +1,18 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/httpapi/body"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/httpapi/ticket"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -14,7 +21,33 @@ import (
 )
 
 func (s *server) serveReplace(w http.ResponseWriter, r *http.Request) {
-	s.receive(w, r, "replace", func(ctx context.Context, source write.Source, prepaid int64) (write.Result, error) {
+	s.serveRemoteWrite(w, r, "replace", (*params.Form).RefuseUnread, s.replace) // the endpoint is Sluice's own, so no parameter is for another server
+}
+
+// replace is write for a replacement, which needs a ticket unless its sender can withdraw it.
+func (s *server) replace(r *http.Request, reader *body.Reader, format format, tally *receipt) error {
+	began := time.Now()
+	m, err := s.accept(r, reader, format, tally)
+	defer m.release()
+	if err != nil {
+		return err
+	}
+	run := func(ctx context.Context) error { return cmp.Or(m.saveAll(ctx, s.loggedReplacement(r)), tally.err()) }
+	if !ticket.IsNeeded(r) {
+		return run(r.Context())
+	}
+	scope, err := m.scope()
+	if err != nil {
+		return err
+	}
+	return s.withTicket(r.Context(), r.Header.Get(writeproto.TicketHeader), write.Edit{
+		Scope: scope, Hash: sha256.Sum256(m.content.Bytes), BodyBytes: m.bodyBytes, Upload: time.Since(began), Run: run,
+	})
+}
+
+// loggedReplacement returns a saveFunc that replaces samples, and logs who has done so.
+func (s *server) loggedReplacement(r *http.Request) saveFunc {
+	return func(ctx context.Context, source write.Source, prepaid int64) (write.Result, error) {
 		seen := &watchedSource{Source: source, start: series.MaxTime, end: series.MinTime}
 		result, err := s.save(ctx, wire.Replace, seen, prepaid)
 		if seen.series > 0 {
@@ -22,7 +55,7 @@ func (s *server) serveReplace(w http.ResponseWriter, r *http.Request) {
 				"series", seen.series, "start", seen.start, "end", seen.end, "samples", result.Saved, "error", err)
 		}
 		return result, err
-	})
+	}
 }
 
 // A watchedSource sums up what is read from it.

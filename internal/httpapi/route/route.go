@@ -24,10 +24,12 @@ type Rule struct {
 
 // The rules of the endpoints. Package auth describes each kind of access.
 var (
-	Public     = Rule{Access: auth.Public, Kind: gate.Brief}
-	Link       = Rule{Access: auth.Peer, Kind: gate.Link}
-	Read       = Rule{Access: auth.Read, Kind: gate.Read}
-	Write      = Rule{Access: auth.Write, Kind: gate.Write}
+	Public = Rule{Access: auth.Public, Kind: gate.Brief}
+	Link   = Rule{Access: auth.Peer, Kind: gate.Link}
+	Read   = Rule{Access: auth.Read, Kind: gate.Read}
+	Write  = Rule{Access: auth.Write, Kind: gate.Write}
+	// Greet is for the probes that a writer sends before its samples.
+	Greet      = Rule{Access: auth.Write, Kind: gate.Brief}
 	Withdraw   = Rule{Access: auth.Withdraw, Kind: gate.Brief}
 	Correct    = Rule{Access: auth.Correct, Kind: gate.Write}
 	Inspect    = Rule{Access: auth.Inspect, Kind: gate.Brief}

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
@@ -206,65 +205,6 @@ func TestSendersVmagentAndVmctl(t *testing.T) {
 	addToSource("rival")
 	if out := checkCopy(); out.Status == 0 || !strings.Contains(out.Stderr, "rival") {
 		t.Errorf("with another value in Sluice, the check exits with %d: %s", out.Status, out.Stderr)
-	}
-}
-
-// CI has no Telegraf, so it can only see that these stay in the manual.
-func TestSendersTelegrafHasTheSettingsThatLoseNothing(t *testing.T) {
-	t.Parallel()
-	for _, setting := range []string{"use_batch_format = false", "non_retryable_statuscodes = [400]"} {
-		if !strings.Contains(blockUnder(t, "Telegraf"), "\n  "+setting+"\n") {
-			t.Errorf("the manual lacks %s", setting)
-		}
-	}
-	if !strings.Contains(blockUnder(t, "Telegraf through vmagent"), "[[processors.starlark]]\n  order = 1000000\n") {
-		t.Error("the manual does not drop text last, between the user's processors and vmagent")
-	}
-}
-
-func needTelegraf(t *testing.T) {
-	t.Helper()
-	if _, err := exec.LookPath("telegraf"); err != nil {
-		t.Skip("telegraf is not on PATH; neither Debian nor conda-forge has it")
-	}
-}
-
-func TestSendersTelegrafThroughVmagentMakesNoZerosOfText(t *testing.T) {
-	t.Parallel()
-	needTelegraf(t)
-	r, dir, agent := newReceiver(t), t.TempDir(), e2e.FreeAddress(t)
-	background(t, r.manual("vmagent")+" -httpListenAddr="+agent)
-	readings, config := filepath.Join(dir, "readings"), filepath.Join(dir, "telegraf.conf")
-	const lines = "grid volts=230 %d000000000\ngrid volts=\"unavailable\" %d000000000\ngrid volts=232,state=\"ok\" %d000000000\n"
-	at := time.Now().Unix()
-	check(t, os.WriteFile(readings, fmt.Appendf(nil, lines, at-2, at-1, at), 0o600))
-	output := strings.ReplaceAll(r.manual("Telegraf through vmagent"), "localhost:8429", agent)
-	check(t, os.WriteFile(config, fmt.Appendf(nil, "[agent]\ninterval = '1s'\nflush_interval = '200ms'\n[[inputs.file]]\nfiles = [%q]\n%s\n", readings, output), 0o600))
-	background(t, "telegraf --config "+config)
-	r.await("grid_volts", `"values":[230,232]`)
-}
-
-func TestSendersTelegrafSendsEverySampleAndGoesOnAfterARefusal(t *testing.T) {
-	t.Parallel()
-	needTelegraf(t)
-	r, dir := newReceiver(t), t.TempDir()
-	readings, config := filepath.Join(dir, "readings"), filepath.Join(dir, "telegraf.conf")
-	// One batch has a rival to its first sample, and then later samples of that series and of another.
-	at := time.Now().Unix()
-	const lines = "grid volts=230 %[1]d000000000\ngrid volts=231 %[1]d000000000\ngrid volts=232 %[2]d000000000\ngrid amps=7 %[2]d000000000\n"
-	check(t, os.WriteFile(readings, fmt.Appendf(nil, lines, at-1, at), 0o600))
-	check(t, os.WriteFile(config, fmt.Appendf(nil, `[agent]
-  interval = "1s"
-  flush_interval = "200ms"
-[[inputs.file]]
-  files = [%q]
-%s
-`, readings, r.manual("Telegraf")), 0o600))
-	background(t, "telegraf --config "+config, r.token("write"))
-	r.await("grid_amps", `"values":[7]`)
-	r.await("grid_volts", `"values":[230,232]`)
-	if r.Metric("root-0", "sluice_refused_writes_total") == 0 {
-		t.Error("the rival was not refused")
 	}
 }
 

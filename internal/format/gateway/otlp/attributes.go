@@ -1,0 +1,88 @@
+package otlp
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/common/model"
+
+	"kestrelgrid.example/sluice/internal/format/protofield"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// The fields of a KeyValue.
+const (
+	pairKey   = 1<<3 | protofield.Bytes
+	pairValue = 2<<3 | protofield.Bytes
+)
+
+// attributesBytes bounds the memory of an attributes: its list, and the values that it has formatted or joined.
+const attributesBytes = 72*series.MaxLabels + 2*series.MaxLabelBytes
+
+var errLargeAttributes = fmt.Errorf("the attributes exceed the limit of %d labels in %d bytes", series.MaxLabels, series.MaxLabelBytes)
+
+// An attribute has the key that was sent, and the name of its label.
+type attribute struct{ key, name, value []byte }
+
+// attributes turns a list of KeyValues into labels.
+type attributes struct {
+	all   []attribute
+	bytes int
+	// err says why no series can have these labels.
+	err error
+}
+
+func (a *attributes) reset() { a.all, a.bytes, a.err = a.all[:0], 0, nil }
+
+// cutPair returns a KeyValue's key, and its AnyValue.
+func cutPair(message []byte) (key, value []byte, _ error) {
+	fields := protofield.Scan(message)
+	for fields.Next() {
+		switch fields.Tag {
+		case pairKey:
+			key = fields.Bytes
+		case pairValue:
+			value = fields.Bytes
+		}
+	}
+	return key, value, fields.Err()
+}
+
+// add takes a key and its AnyValue.
+func (a *attributes) add(key, anyValue []byte, names *namer) {
+	if a.err != nil {
+		return
+	}
+	name, badKey := names.label(key)
+	value, badValue := textOf(anyValue)
+	if a.err = cmp.Or(badKey, badValue); a.err != nil || len(value) == 0 || string(name) == model.MetricNameLabel {
+		return
+	}
+	if a.bytes += len(name) + len(value); a.bytes > series.MaxLabelBytes || len(a.all) == series.MaxLabels {
+		a.err = errLargeAttributes
+		return
+	}
+	a.all = append(a.all, attribute{key, name, value})
+}
+
+// finish sorts the labels. Where keys have become one name, it joins their values with semicolons, in the order of the keys.
+func (a *attributes) finish() {
+	slices.SortStableFunc(a.all, func(x, y attribute) int {
+		if order := bytes.Compare(x.name, y.name); order != 0 {
+			return order
+		}
+		return bytes.Compare(x.key, y.key)
+	})
+	joined := a.all[:0]
+	for i := 0; i < len(a.all); {
+		first := a.all[i]
+		first.value = slices.Clip(first.value) // so that append leaves the message alone
+		for i++; i < len(a.all) && bytes.Equal(a.all[i].name, first.name); i++ {
+			first.value = append(append(first.value, ';'), a.all[i].value...)
+		}
+		joined = append(joined, first)
+	}
+	a.all = joined
+}
