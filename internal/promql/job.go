@@ -3,14 +3,18 @@ package promql
 import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql/aggregate"
 )
 
 // A seriesJob computes the values of stored series, on a leaf.
 type seriesJob struct {
-	encoded []byte
-	emit    func(column) error
+	shard *shard // is only read
+	emit  func(column) error
+	// handIn, if set, lets the job keep subtotals, and takes those.
+	handIn func(position []byte, sums *aggregate.Partial) error
 
-	stage *stage // its own copy, since operations keep scratch space
+	stage     *stage // its own copy, since operations keep scratch space
+	subtotals *subtotals
 	*jobBuffers
 }
 
@@ -25,12 +29,18 @@ type jobBuffers struct {
 
 func (j *seriesJob) compute(env *Env, raw records) (err error) {
 	if j.stage == nil {
-		if j.stage, err = decodeStage(j.encoded); err != nil {
+		if j.stage, err = decodeStage(j.shard.encoded); err != nil {
 			return err
+		}
+		if j.stage.wanted = j.shard.wanted; j.handIn != nil {
+			j.subtotals = newSubtotals(env, j.stage, j.handIn)
 		}
 	}
 	j.columns, j.keys, j.values = j.columns[:0], j.keys[:0], j.values[:0]
 	return j.stage.values(env, &j.decoder, raw)(func(c column) error {
+		if j.subtotals != nil && !j.subtotals.isFull() {
+			return j.subtotals.add(c)
+		}
 		keys, values := len(j.keys), len(j.values)
 		j.keys, j.values = append(j.keys, c.key...), append(j.values, c.values...)
 		j.columns = append(j.columns, column{j.keys[keys:], c.first, j.values[values:]})
@@ -44,7 +54,17 @@ func (j *seriesJob) deliver() error {
 			return err
 		}
 	}
+	if j.subtotals != nil && j.subtotals.isFull() {
+		return j.subtotals.flush()
+	}
 	return nil
+}
+
+func (j *seriesJob) end() error {
+	if j.subtotals == nil {
+		return nil
+	}
+	return j.subtotals.flush()
 }
 
 // keptPieces is the result of a job that makes records.
@@ -59,6 +79,8 @@ func (k *keptPieces) keep(piece stream.Record) error {
 }
 
 func (k *keptPieces) deliver() error { return recordsIn(k.pieces)(k.send) }
+
+func (*keptPieces) end() error { return nil }
 
 // A groupJob turns the cells of whole groups into Piece records, on the root.
 type groupJob struct {

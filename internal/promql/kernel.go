@@ -1,7 +1,6 @@
 package promql
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -16,6 +15,10 @@ import (
 // The common functions have kernels of our own, which are several times as fast as a call
 // into Prometheus's table. They do the same operations in the same order, so the bits agree.
 type kernel func(run chunk.Samples, ranges []indexRange, first int, out []float64)
+
+// An evenKernel computes steps among evenly spaced samples, and needs no list of their ranges: each is the one before,
+// moved on by perStep samples. It returns how many steps it has done, and leaves those that are not simple to the kernel.
+type evenKernel func(run chunk.Samples, first indexRange, perStep int, out []float64) (done int)
 
 // A stepFunc computes one step from the samples in its range, of which there are some. It may return absent.
 type stepFunc func(times []int64, values []float64, step int) float64
@@ -55,9 +58,8 @@ func (s *slider) chooseKernel() {
 		if s.kernel = s.total.kernel; op == totalSum || op == totalAvg {
 			s.kernel = s.total.sumKernel()
 		}
-	case !s.Anchored && !s.Smoothed && !s.followsCalendar() &&
-		slices.Contains([]string{"rate", "increase", "delta"}, s.Function):
-		s.kernel = s.extrapolate
+	case s.extrapolates():
+		s.kernel, s.evenKernel = s.extrapolate, s.extrapolateEven
 	default:
 		s.kernel = s.fromTable().kernel
 	}
@@ -85,15 +87,34 @@ func (w *window) selectValues(run chunk.Samples, end, known int64, perStep int, 
 			newest = int(first) + (done-1)*perStep
 		}
 	}
-	for end += int64(done) * step; done < len(out); done, end = done+1, end+step {
-		for newest+1 < len(times) && times[newest+1] <= end {
-			newest++
+	for end += int64(done) * step; done < len(out); {
+		part := out[done:min(done+stepsPerTrial, len(out))]
+		newest = firstAfter(times, end, newest, 1) - 1
+		if step <= w.Range && isOneToOne(times[newest:], end, step, len(part)) {
+			newest += copy(part, values[newest:]) - 1
+		} else {
+			newest = w.selectEach(run, newest, end, part)
 		}
-		if end-times[newest] < w.Range {
-			out[done] = values[newest]
-		}
+		done, end = done+len(part), end+int64(len(part))*step
 	}
 	return len(out)
+}
+
+// stepsPerTrial is how many steps selectValues tries to copy at once. A gap among them leaves only those to the slow way.
+const stepsPerTrial = 128
+
+// selectEach is selectValues for any samples. It takes the index of the first step's sample, and returns that of the last step's.
+func (w *window) selectEach(run chunk.Samples, newest int, end int64, out []float64) int {
+	moved := 0
+	for i := range out {
+		before := newest
+		newest = firstAfter(run.Times, end, newest+1, moved) - 1 // it most likely moves as far as for the last step
+		if moved = newest - before; end-run.Times[newest] < w.Range {
+			out[i] = run.Values[newest]
+		}
+		end += w.Grid.Step
+	}
+	return newest
 }
 
 // copyEvery is copy for every nth element of src.
@@ -195,66 +216,3 @@ func (w *window) fromTable() stepFunc {
 }
 
 func milliseconds(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
-
-// extrapolate is the kernel of rate, increase and delta.
-func (s *slider) extrapolate(run chunk.Samples, ranges []indexRange, first int, out []float64) {
-	w, isCounter, times, values := s.window, s.Function != "delta", run.Times, run.Values
-	if isCounter {
-		s.landmarks.noteResets(run.Slice(int(ranges[0].lo), int(ranges[len(ranges)-1].hi)))
-	}
-	hasResets := s.landmarks.all.Len() > 0
-	end, stride := w.end(first), w.end(first+1)-w.end(first)
-	var last coverage
-	var factor float64 // of last
-	for i, r := range ranges {
-		lo, hi, end := int(r.lo), int(r.hi), end+int64(i)*stride
-		if hi-lo < 2 {
-			continue
-		}
-		oldest := values[lo]
-		change := values[hi-1] - oldest
-		if hasResets {
-			change = s.landmarks.addResets(change, times[lo], times[hi-1])
-		}
-		c := coverage{times[lo] - (end - w.Range), end - times[hi-1], hi - lo}
-		// A counter is not extrapolated back below zero. That can happen only if it starts below twice its change.
-		if oldest < 2*change && isCounter && oldest >= 0 {
-			out[i] = change * w.factor(c, oldest/change)
-			continue
-		}
-		// The factor takes seven divisions, and is the same at each step if the samples are evenly spaced.
-		if c != last {
-			last, factor = c, w.factor(c, math.Inf(1))
-		}
-		out[i] = change * factor
-	}
-}
-
-// A coverage says how a range's samples lie in it: the milliseconds
-// before the first and after the last, and their count.
-type coverage struct {
-	before, after int64
-	samples       int
-}
-
-// factor extends the change between a range's first and last sample to the whole range,
-// but no further back than reachBack times the time between those two.
-func (w *window) factor(c coverage, reachBack float64) float64 {
-	sampled, before, after := float64(w.Range-c.before-c.after)/1000, float64(c.before)/1000, float64(c.after)/1000
-	// A series that starts or ends well inside the range is extended by half an interval only.
-	interval := sampled / float64(c.samples-1)
-	if before >= interval*1.1 {
-		before = interval / 2
-	}
-	if after >= interval*1.1 {
-		after = interval / 2
-	}
-	if limit := sampled * reachBack; limit < before {
-		before = limit
-	}
-	factor := (sampled + before + after) / sampled
-	if w.Function == "rate" {
-		factor /= milliseconds(w.Range).Seconds()
-	}
-	return factor
-}

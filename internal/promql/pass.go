@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/calendar"
@@ -54,10 +53,7 @@ func (r *groupRange) contains(relabels *relabeler, key series.Key) (bool, error)
 
 // encode returns nil if there is nothing to filter, or if the test is large or could keep a storage node busy for long.
 func (r *groupRange) encode() []byte {
-	const maxRelabels, maxBytes, maxText = 4, 128 << 10, 128
-	isCostly := func(l *relabel) bool { return l.Bytes > maxBytes || len(l.Text)+len(l.Sources) > maxText }
-	if r.Least == nil && r.Greatest == nil || r.isLong || len(r.Relabels) > maxRelabels ||
-		slices.ContainsFunc(r.Relabels, isCostly) {
+	if r.Least == nil && r.Greatest == nil || r.isLong || !areCheap(r.Relabels) {
 		return nil
 	}
 	encoded, _ := json.Marshal(r) // it holds only text and bytes
@@ -89,8 +85,7 @@ func (sh *shard) passes(req stream.Request, opened records) scan {
 		values := func(emit func(column) error) error {
 			// A pass fills its table without waiting for the client, so workers hold their memory only briefly.
 			if sh.canBatch() {
-				newJob := func(b *jobBuffers) batchJob { return &seriesJob{encoded: sh.encoded, emit: emit, jobBuffers: b} }
-				raw = sh.pool(newJob).process(raw)
+				raw = sh.pool(t, emit).process(raw)
 			}
 			return sh.values(sh.env, new(chunk.Decoder), raw)(emit)
 		}
@@ -148,10 +143,20 @@ func (sh *shard) readPass(req stream.Request, opened records, t *table) records 
 	}
 }
 
-func (sh *shard) pool(newJob func(*jobBuffers) batchJob) *pool {
+// pool returns the workers of a pass. They give the table their columns through emit, or else subtotals.
+func (sh *shard) pool(t *table, emit func(column) error) *pool {
 	w := sh.Operations[0].Window
 	start, end := w.widen(0, w.Range+calendar.Day) // no change of the clocks is that large
-	return &pool{env: sh.env, steps: sh.Layout.Grid.Steps, reach: end - start, newJob: newJob}
+	p, job := &pool{env: sh.env, steps: sh.Layout.Grid.Steps, reach: end - start}, seriesJob{shard: sh, emit: emit}
+	if sh.canSubtotal() {
+		job.handIn, p.keeps = t.addPartial, subtotalBytes+maxCheapRelabels*cheapRelabelBytes
+	}
+	p.newJob = func(buffers *jobBuffers) batchJob {
+		own := job
+		own.jobBuffers = buffers
+		return &own
+	}
+	return p
 }
 
 // canBatch reports whether a series' values fit a batch, and the operations fit WorkerBytes.

@@ -31,6 +31,7 @@ type pool struct {
 	env    *Env
 	steps  int   // the most values that one key gives
 	reach  int64 // as in footprint
+	keeps  int64 // what a job holds from batch to batch
 	newJob func(*jobBuffers) batchJob
 	memory *holding
 	each   int64 // of the batches has so much of that
@@ -49,6 +50,8 @@ type batchJob interface {
 	compute(*Env, records) error
 	// deliver runs on the stream's goroutine, and passes the result on.
 	deliver() error
+	// end follows the last delivery, and passes on what the job has kept back.
+	end() error
 }
 
 type batch struct {
@@ -106,7 +109,7 @@ func (p *pool) add(piece stream.Record) (taken bool, err error) {
 		p.lastKey, p.last = append(p.lastKey[:0], piece.Key()...), footprint{reach: p.reach, since: series.MinTime}
 		p.filling.keys++
 	}
-	need, records := fullBatchBytes+p.last.add(piece)+16*int64(p.steps), p.filling.records
+	need, records := fullBatchBytes+p.keeps+p.last.add(piece)+16*int64(p.steps), p.filling.records
 	if need > p.each || p.memory.bytes == 0 && len(records) > batchBytes/8 {
 		if p.each = max(p.each, need+need/8); !p.reserve(len(p.running) + 1) {
 			return false, nil
@@ -199,6 +202,11 @@ func (p *pool) collect() (*batch, error) {
 func (p *pool) finish(handBack func(stream.Record) error) error {
 	for len(p.running) > 0 {
 		if _, err := p.collect(); err != nil {
+			return err
+		}
+	}
+	for _, b := range p.batches {
+		if err := b.end(); err != nil {
 			return err
 		}
 	}

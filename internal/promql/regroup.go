@@ -132,35 +132,51 @@ func (t *table) isHopeless() bool {
 func (t *table) add(c column) error {
 	t.scratch = t.layout.position(t.scratch[:0], c)
 	position := t.scratch
-	if !t.holds(position) {
-		if t.crowded != nil && t.isForLater(position) && !isBlank(c.values) {
-			t.beyond.add(position)
-		}
+	if isBlank(c.values) || !t.admits(position) {
 		return nil
 	}
 	if t.pruner != nil {
-		t.pruner.prune(position[:len(position)-len(c.key)], c)
+		if t.pruner.prune(position[:len(position)-len(c.key)], c); isBlank(c.values) {
+			return nil
+		}
 	}
-	if isBlank(c.values) {
-		return nil
+	return t.update(position, len(c.values), func(entry *cell) error {
+		if t.layout.Reducer != aggregate.Unique {
+			return entry.partial.Add(t.layout.Reducer, c.values)
+		}
+		// Most series keep their labels to themselves, and a record is the smallest form.
+		add := func(record stream.Record) error { return entry.add(&t.codec, record) }
+		return t.codec.writeColumn(t.layout.recordKey(position), c.first, c.values, add)
+	})
+}
+
+// addPartial takes what a worker has added up for a position.
+func (t *table) addPartial(position []byte, sums *aggregate.Partial) error {
+	if err := t.env.worked(runWork + sums.Steps()); err != nil || !t.admits(position) {
+		return err
 	}
+	return t.update(position, sums.Steps(), func(entry *cell) error { return entry.partial.Absorb(sums) })
+}
+
+// admits reports whether a position that has a point is in the pass.
+func (t *table) admits(position []byte) bool {
+	if t.crowded != nil && t.isForLater(position) {
+		t.beyond.add(position)
+	}
+	return t.holds(position)
+}
+
+// update changes the cell at a position, which it adds if there is none, and makes room for it.
+func (t *table) update(position []byte, steps int, change func(*cell) error) error {
 	entry := t.cells[string(position)]
 	if entry == nil {
 		entry = new(cell)
-		entry.reset(len(c.values))
+		entry.reset(steps)
 		t.cells[string(position)] = entry
 	} else {
 		t.bytes -= entrySize(len(position), entry)
 	}
-	var err error
-	if t.layout.Reducer == aggregate.Unique {
-		// Most series keep their labels to themselves, and a record is the smallest form.
-		add := func(record stream.Record) error { return entry.add(&t.codec, record) }
-		err = t.codec.writeColumn(t.layout.recordKey(position), c.first, c.values, add)
-	} else {
-		err = entry.partial.Add(t.layout.Reducer, c.values)
-	}
-	if err != nil {
+	if err := change(entry); err != nil {
 		return err
 	}
 	t.bytes += entrySize(len(position), entry)

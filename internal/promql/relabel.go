@@ -5,6 +5,7 @@ import (
 	"io"
 	"regexp"
 	"regexp/syntax"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -33,6 +34,17 @@ type relabel struct {
 }
 
 func (r *relabel) dropsName() bool { return r.Target == "" }
+
+// Relabels are cheap if there are at most so many, each with at most so many Bytes and so much text.
+const maxCheapRelabels, cheapRelabelBytes, cheapRelabelText = 4, 128 << 10, 128
+
+// areCheap reports whether a worker or a storage node may apply relabels without reserving memory or reporting progress.
+func areCheap(relabels []*relabel) bool {
+	isCostly := func(r *relabel) bool {
+		return r.Bytes > cheapRelabelBytes || len(r.Text)+len(r.Sources) > cheapRelabelText
+	}
+	return len(relabels) <= maxCheapRelabels && !slices.ContainsFunc(relabels, isCostly)
+}
 
 // patternBytes returns a relabel's Bytes. A match may have two threads for each instruction,
 // and every thread has its own copy of the positions of all the groups.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/stack"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -22,6 +23,10 @@ func OpenShard(env *Env, req stream.Request, open Opener) stream.Source {
 	}
 	sh := &shard{stage: s, encoded: req.Stage, env: env, open: open, span: spanOf(req), raw: req}
 	sh.raw.Stage, sh.raw.After, sh.raw.Through = nil, series.Cursor{}, nil
+	if s.wanted = (timeRange{req.Start, req.End}); !s.keepsLabels() { // an export's excerpts have their own borders
+		read := s.wanted.toWholeChunks(time.Now())
+		sh.raw.Start, sh.raw.End = read.start, read.end
+	}
 	// The first request goes out now, so that a leaf's shards all start together.
 	first := sh.firstRequest()
 	sh.first, s.Operations[0].Window.resumed = &peeked{Source: open(first)}, first.After.Key

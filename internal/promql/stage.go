@@ -38,6 +38,8 @@ type stage struct {
 
 	// zone is set by decodeStage.
 	zone *calendar.Zone
+	// wanted is set by OpenShard. It has the times of the samples that count, of those that are read.
+	wanted timeRange
 }
 
 // An operation has one of its fields set.
@@ -235,7 +237,7 @@ func (s *stage) values(env *Env, decoder *chunk.Decoder, raw records) columns {
 			if err != nil {
 				return err
 			}
-			if run.Len() == 0 {
+			if run = s.wanted.clip(run); run.Len() == 0 {
 				return env.Working()
 			}
 			return emit(piece.Key(), run)

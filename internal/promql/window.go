@@ -92,6 +92,8 @@ type slider struct {
 	memory *holding
 
 	kernel kernel
+	// evenKernel, if set, is tried first.
+	evenKernel evenKernel
 	// interrupted is the error of env.Working that cut a kernel short.
 	interrupted error
 	ranges      []indexRange
@@ -263,10 +265,34 @@ func (s *slider) decide(run chunk.Samples, known int64, perStep int, out []float
 		s.step += steps
 		return s.env.worked(steps * selectWork)
 	}
-	ranges, work := s.findRanges(run.Times, known, perStep, len(out))
+	limit := len(out)
+	if s.evenKernel != nil && perStep > 0 {
+		if steps := s.decideEven(run, known, perStep, out); steps > 0 {
+			s.step += steps
+			return s.env.worked(steps * selectWork)
+		}
+		limit = min(limit, stepsBetweenTrials)
+	}
+	ranges, work := s.findRanges(run.Times, known, perStep, limit)
 	err := s.compute(run, ranges, work, out)
 	s.step += len(ranges)
 	return err
+}
+
+// stepsBetweenTrials is how many steps go to the kernel before the evenKernel is tried again.
+const stepsBetweenTrials = 32
+
+// decideEven gives the evenKernel the next steps whose ranges lie within run, and returns how many it has computed.
+func (s *slider) decideEven(run chunk.Samples, known int64, perStep int, out []float64) int {
+	times := run.Times
+	start, end := s.reach(s.step)
+	if len(times) < 2 || times[0]-start > times[1]-times[0] || end > times[len(times)-1] {
+		return 0
+	}
+	lo, _ := slices.BinarySearch(times, start+1)
+	hi, _ := slices.BinarySearch(times, end+1)
+	steps := min(int((min(known, times[len(times)-1])-end)/s.Grid.Step)+1, len(out))
+	return s.evenKernel(run, indexRange{int32(lo), int32(hi)}, perStep, out[:steps])
 }
 
 // samplesPerStep returns how many of run's samples lie between two steps, or 0 if that varies.

@@ -8,7 +8,6 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
-	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/merge"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -98,11 +97,10 @@ func (r *streamRun) merge(req stream.Request) stream.Source {
 	return merge.New(sources...)
 }
 
-// readsSideBySide reports whether a leaf computes a stage from the merge of its shards. Otherwise it goes
-// through one shard after the other, and only that one's replicas are at work for as long as it takes.
+// readsSideBySide reports whether a leaf computes a stage from the merge of its shards, so that all their replicas
+// are at work at once. A partial result computes each shard by itself, since it may lose one midway.
 func (r *streamRun) readsSideBySide(req stream.Request) bool {
-	const longRange = 2 * calendar.Day
-	return r.req.Tier == 1 && len(req.Shards) > 1 && !req.AllowPartial && req.End-req.Start >= longRange
+	return r.req.Tier == 1 && len(req.Shards) > 1 && !req.AllowPartial
 }
 
 func (r *streamRun) openShard(req stream.Request) stream.Source {

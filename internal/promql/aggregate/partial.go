@@ -139,6 +139,26 @@ func (p *Partial) Add(r Reducer, values []float64) error {
 	return nil
 }
 
+// Absorb adds another partial of the same block, which is of no use afterwards.
+func (p *Partial) Absorb(other *Partial) error {
+	if p.IsEmpty() {
+		p.columns, other.columns = other.columns, nil
+		return nil
+	}
+	low := other.find(quantitySum, 1)
+	for i, high := range other.find(quantitySum, 0) {
+		if low != nil && isAbsent(high) {
+			low[i] = absent // or its zero would give the step a point
+		}
+	}
+	for _, c := range other.columns {
+		if err := p.merge(c.quantity, 0, c.values); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func orZero(v float64) float64 {
 	if isAbsent(v) {
 		return 0
