@@ -68,9 +68,9 @@ func (c *compiler) count(expr parser.Expr, g grid) {
 	c.operatorBytes += pointwiseBytes + columns*g.columnBytes()
 }
 
-// sends counts texts that go down the tree with v, if that is a stage.
+// sends counts texts that go down the tree with v, if the tree computes that.
 func (c *compiler) sends(v vector, texts ...string) {
-	if v.stage != nil {
+	if v.runsInTree() {
 		c.textBytes += jsonBytes(texts...)
 	}
 }
@@ -296,8 +296,9 @@ func verdictOf(e *parser.BinaryExpr) verdict {
 
 // join applies e's operator to two vectors.
 func (c *compiler) join(e *parser.BinaryExpr, left, right vector) vector {
-	c.sends(left, e.VectorMatching.MatchingLabels...)
-	c.sends(right, e.VectorMatching.MatchingLabels...)
+	names := slices.Concat(e.VectorMatching.MatchingLabels, e.VectorMatching.Include)
+	c.sends(left, names...)
+	c.sends(right, names...)
 	op, verdict := c.operator(e), verdictOf(e)
 	return joined(&join{operator: op, verdict: verdict, matching: e.VectorMatching}, left, right)
 }
@@ -327,9 +328,9 @@ func joined(j *join, left, right vector) vector {
 	case j.isSet():
 		v.sorted = v.nameless && matching.equal(withoutName)
 	}
-	many := left
+	many, one := left, right
 	if j.isSwapped() {
-		many = right
+		many, one = right, left
 	}
 	v.agreement = many.agreementOfGroups().except(m.Include)
 	if v.isUnion = j.operator == "or"; v.isUnion {
@@ -349,6 +350,7 @@ func joined(j *join, left, right vector) vector {
 	if many.isRanked {
 		return j.keepingPlaces(v, matching, left, right)
 	}
+	v.broadcast = broadcastOf(j, matching, many, one)
 	v.open = func(ev *evaluation, s span) columns {
 		result := j.over(ev.Env, s.ofMembers(v.grid), left.side(ev, matching), right.side(ev, matching))
 		if v.sorted {

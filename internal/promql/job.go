@@ -29,17 +29,17 @@ type jobBuffers struct {
 
 func (j *seriesJob) compute(env *Env, raw records) (err error) {
 	if j.stage == nil {
-		if j.stage, err = decodeStage(j.shard.encoded); err != nil {
+		if j.stage, err = j.shard.copyStage(); err != nil {
 			return err
 		}
-		if j.stage.wanted = j.shard.wanted; j.handIn != nil {
+		if j.handIn != nil {
 			j.subtotals = newSubtotals(env, j.stage, j.handIn)
 		}
 	}
 	j.columns, j.keys, j.values = j.columns[:0], j.keys[:0], j.values[:0]
 	return j.stage.values(env, &j.decoder, raw)(func(c column) error {
 		if j.subtotals != nil && !j.subtotals.isFull() {
-			return j.subtotals.add(c)
+			return j.subtotals.tail.take(c)
 		}
 		keys, values := len(j.keys), len(j.values)
 		j.keys, j.values = append(j.keys, c.key...), append(j.values, c.values...)

@@ -34,7 +34,10 @@ func (j *join) isSwapped() bool { return j.matching.Card == parser.CardOneToMany
 
 func (j *join) isSet() bool { return j.matching.Card == parser.CardManyToMany }
 
-func (j *join) dropsName() bool { return arithmetic[j.operator] != nil || j.verdict == asBool }
+func (j *join) dropsName() bool { return dropsName(j.operator, j.verdict) }
+
+// dropsName reports whether the results of an operator between two vectors lose their names.
+func dropsName(op operator, v verdict) bool { return arithmetic[op] != nil || v == asBool }
 
 // over returns the join of two sides, each sorted by match group as vector.members returns it for a span.
 func (j *join) over(env *Env, s span, left, right func(span) columns) columns {
@@ -65,6 +68,10 @@ func (m *matcher) run(env *Env, many, one columns) error {
 	defer m.memory.release()
 	m.results = newResults(env)
 	defer m.results.close()
+	m.labels = resultLabels{kept: allLabels, dropsName: m.dropsName(), include: m.matching.Include}
+	if m.matching.Card == parser.CardOneToOne {
+		m.labels.kept = grouping{Without: !m.matching.On, Labels: m.matching.MatchingLabels}
+	}
 	var stop func()
 	m.nextOne, stop = pull(one)
 	defer stop()
@@ -98,8 +105,8 @@ type matcher struct {
 	// matched marks the steps that the "many" side has had a point for.
 	matched []bool
 
-	result       []float64
-	key, scratch series.Key
+	result []float64
+	labels resultLabels
 }
 
 // advance loads the "one" side of the block at a position. It checks those before it for duplicates.
@@ -237,13 +244,21 @@ func (m *matcher) match(c column) error {
 
 // filter applies a set operator: "and", "or" or "unless".
 func (m *matcher) filter(c column) error {
-	for i := range c.values {
-		hasMatch := len(m.keys) > 0 && !isAbsent(m.values[i])
-		if hasMatch != (m.operator == "and") {
-			c.values[i] = absent
+	one := m.values
+	if len(m.keys) == 0 {
+		one = blankBlock
+	}
+	keepWhere(c.values, one, m.operator == "and")
+	return m.send(c.key, c)
+}
+
+// keepWhere keeps the points at the steps where other has one, or those where it has none.
+func keepWhere(values, other []float64, hasPoint bool) {
+	for i, v := range other[:len(values)] {
+		if isAbsent(v) == hasPoint {
+			values[i] = absent
 		}
 	}
-	return m.send(c.key, c)
 }
 
 func (m *matcher) send(member series.Key, result column) error {
@@ -254,7 +269,7 @@ func (m *matcher) send(member series.Key, result column) error {
 }
 
 // combine emits the result for the steps at which one series stands for the "one" side.
-func (m *matcher) combine(c column, owner int) (err error) {
+func (m *matcher) combine(c column, owner int) error {
 	m.result = append(m.result[:0], m.values...)
 	if len(m.keys) > 1 {
 		for i := range m.result {
@@ -263,11 +278,12 @@ func (m *matcher) combine(c column, owner int) (err error) {
 			}
 		}
 	}
-	if err := m.label(c.key, m.keys[owner]); err != nil {
+	key, err := m.labels.of(c.key, m.keys[owner])
+	if err != nil {
 		return err
 	}
 	if m.mayCollide {
-		if err := m.results.add(m.key, c.values, m.result); err != nil {
+		if err := m.results.add(key, c.values, m.result); err != nil {
 			return err
 		}
 	}
@@ -276,27 +292,32 @@ func (m *matcher) combine(c column, owner int) (err error) {
 		left, right = right, left
 	}
 	m.operator.apply(m.result, left, right, m.verdict)
-	return m.send(c.key, column{m.key, c.first, m.result})
+	return m.send(c.key, column{key, c.first, m.result})
 }
 
-// label sets m.key to the labels of a result.
-func (m *matcher) label(many, one series.Key) (err error) {
-	kept := allLabels
-	if m.matching.Card == parser.CardOneToOne {
-		kept = grouping{Without: !m.matching.On, Labels: m.matching.MatchingLabels}
+// resultLabels gives the results of a join their labels.
+type resultLabels struct {
+	kept      grouping // of the "many" side's labels
+	dropsName bool
+	include   []string // from the "one" side
+
+	key, scratch series.Key
+}
+
+// of returns the labels of a result, which are valid until the next call.
+func (l *resultLabels) of(many, one series.Key) (_ series.Key, err error) {
+	l.key = l.kept.apply(l.key[:0], many)
+	if l.dropsName {
+		l.key, l.scratch = withoutName.apply(l.scratch[:0], l.key), l.key
 	}
-	m.key = kept.apply(m.key[:0], many)
-	if m.dropsName() {
-		m.key, m.scratch = withoutName.apply(m.scratch[:0], m.key), m.key
-	}
-	for _, name := range m.matching.Include {
-		before := m.key
-		if m.key, err = setLabel(m.scratch[:0], before, name, one.Get(name)); err != nil {
-			return err
+	for _, name := range l.include {
+		before := l.key
+		if l.key, err = setLabel(l.scratch[:0], before, name, one.Get(name)); err != nil {
+			return nil, err
 		}
-		m.scratch = before
+		l.scratch = before
 	}
-	return nil
+	return l.key, nil
 }
 
 // joinNeighbours joins neighbouring columns of one series and block. A result has several

@@ -179,7 +179,7 @@ func (v vector) beside(other vector, change func(c column, mark float64) column)
 // rewrite returns what f makes of all of v's columns. v is on the root.
 func (v vector) rewrite(f func(ev *evaluation, in columns, emit func(column) error) error) vector {
 	open := v.open
-	v.pieces, v.treeMembers = nil, nil
+	v.dropShortcuts()
 	v.open = func(ev *evaluation, _ span) columns {
 		return func(emit func(column) error) error { return f(ev, open(ev, span{}), emit) }
 	}

@@ -51,16 +51,26 @@ func (op *operator) UnmarshalText(text []byte) error {
 
 // apply sets dst, which may be left or right, to the result at each step at which both have a point.
 func (op operator) apply(dst, left, right []float64, v verdict) {
-	compute, holds := arithmetic[op], comparisons[op]
 	left, right = left[:len(dst)], right[:len(dst)]
-	for i := range dst {
-		switch a, b := left[i], right[i]; {
-		case isAbsent(a) || isAbsent(b):
+	switch holds := comparisons[op]; {
+	case op == "*": // these two are the commonest, and a call for each step would double their cost
+		applyEach(dst, left, right, func(a, b float64) float64 { return a * b })
+	case op == "/":
+		applyEach(dst, left, right, func(a, b float64) float64 { return a / b })
+	case holds == nil:
+		applyEach(dst, left, right, arithmetic[op])
+	default:
+		applyEach(dst, left, right, func(a, b float64) float64 { return v.of(holds(a, b), a, b) })
+	}
+}
+
+// applyEach is short enough to be inlined, and its function with it.
+func applyEach(dst, left, right []float64, compute func(a, b float64) float64) {
+	for i, a := range left {
+		if b := right[i]; isAbsent(a) || isAbsent(b) {
 			dst[i] = absent
-		case compute != nil:
+		} else {
 			dst[i] = compute(a, b)
-		default:
-			dst[i] = v.of(holds(a, b), a, b)
 		}
 	}
 }

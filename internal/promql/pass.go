@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/calendar"
@@ -21,7 +22,9 @@ type groupRange struct {
 	Least, Greatest []byte
 
 	isLong bool
-	group  series.Key
+	// hasJoins says that a series' group depends on tables, so that any may be in the range.
+	hasJoins bool
+	group    series.Key
 }
 
 // GroupFilter returns the test that Request.Groups stands for. One goroutine may use it at a time.
@@ -39,7 +42,7 @@ func GroupFilter(encoded []byte) (func(series.Key) bool, error) {
 
 // contains reports whether a stored series is in the range. relabels applies r.Relabels.
 func (r *groupRange) contains(relabels *relabeler, key series.Key) (bool, error) {
-	if r.Least == nil && r.Greatest == nil {
+	if r.Least == nil && r.Greatest == nil || r.hasJoins {
 		return true, nil
 	}
 	key, err := relabels.apply(key)
@@ -53,7 +56,7 @@ func (r *groupRange) contains(relabels *relabeler, key series.Key) (bool, error)
 
 // encode returns nil if there is nothing to filter, or if the test is large or could keep a storage node busy for long.
 func (r *groupRange) encode() []byte {
-	if r.Least == nil && r.Greatest == nil || r.isLong || !areCheap(r.Relabels) {
+	if r.Least == nil && r.Greatest == nil || r.isLong || r.hasJoins || !areCheap(r.Relabels) {
 		return nil
 	}
 	encoded, _ := json.Marshal(r) // it holds only text and bytes
@@ -62,7 +65,8 @@ func (r *groupRange) encode() []byte {
 
 func (s *stage) groupRange(least, greatest []byte) *groupRange {
 	return &groupRange{
-		Relabels: s.Relabels, Grouping: s.Layout.Grouping, Least: least, Greatest: greatest, isLong: s.hasLongText(),
+		Relabels: s.Relabels, Grouping: s.Layout.Grouping, Least: least, Greatest: greatest,
+		isLong: s.hasLongText(), hasJoins: len(s.Joins) > 0,
 	}
 }
 
@@ -70,7 +74,10 @@ func (s *stage) groupRange(least, greatest []byte) *groupRange {
 func (s *stage) hasLongText() bool {
 	const shortBytes = 16 << 10
 	n := jsonBytes(s.Name) + jsonBytes(s.Layout.Grouping.Labels...)
-	for _, r := range s.Relabels {
+	for _, j := range s.Joins {
+		n += jsonBytes(j.Matching.Labels...) + jsonBytes(j.Include...)
+	}
+	for _, r := range s.allRelabels() {
 		n += jsonBytes(r.Target, r.Text, r.Pattern) + jsonBytes(r.Sources...)
 	}
 	return n > shortBytes
@@ -82,14 +89,15 @@ func (sh *shard) passes(req stream.Request, opened records) scan {
 		t.limit = sh.env.TableBytes * int64(max(len(req.Shards), 1)) // it stands for a table of each
 		raw := sh.readPass(req, opened, t)
 		opened = nil
-		values := func(emit func(column) error) error {
+		return func(add func(column) error) error {
+			tail := sh.newTail(sh.env, add)
+			defer tail.close()
 			// A pass fills its table without waiting for the client, so workers hold their memory only briefly.
 			if sh.canBatch() {
-				raw = sh.pool(t, emit).process(raw)
+				raw = sh.pool(t, tail.take).process(raw)
 			}
-			return sh.values(sh.env, new(chunk.Decoder), raw)(emit)
+			return sh.values(sh.env, new(chunk.Decoder), raw)(tail.take)
 		}
-		return relabeled(sh.env, values, sh.Relabels...)
 	}
 }
 
@@ -148,9 +156,10 @@ func (sh *shard) pool(t *table, emit func(column) error) *pool {
 	w := sh.Operations[0].Window
 	start, end := w.widen(0, w.Range+calendar.Day) // no change of the clocks is that large
 	p, job := &pool{env: sh.env, steps: sh.Layout.Grid.Steps, reach: end - start}, seriesJob{shard: sh, emit: emit}
-	if sh.canSubtotal() {
-		job.handIn, p.keeps = t.addPartial, subtotalBytes+maxCheapRelabels*cheapRelabelBytes
+	if p.keeps = sh.subtotalMemory(); p.keeps > 0 {
+		job.handIn = t.addPartial
 	}
+	p.keeps += sh.extraBytes()
 	p.newJob = func(buffers *jobBuffers) batchJob {
 		own := job
 		own.jobBuffers = buffers
@@ -161,6 +170,7 @@ func (sh *shard) pool(t *table, emit func(column) error) *pool {
 
 // canBatch reports whether a series' values fit a batch, and the operations fit WorkerBytes.
 func (s *stage) canBatch() bool {
-	// A subquery's window alone exceeds the free share.
-	return s.Layout.Grid.Steps <= batchValues && s.extraBytes() == 0 && !s.hasLongText()
+	const mostExtraBytes = 256 << 10
+	hasSubquery := slices.ContainsFunc(s.Operations[1:], func(op operation) bool { return op.Window != nil }) // whose range has no bound
+	return s.Layout.Grid.Steps <= batchValues && !hasSubquery && s.extraBytes() <= mostExtraBytes && !s.hasLongText()
 }

@@ -72,7 +72,7 @@ func (v vector) ranked(part int, order *Order) vector {
 // observed returns v, which is on the root, with a call of see before each column that has a point.
 func (v vector) observed(see func(*evaluation, column) error) vector {
 	open := v.open
-	v.pieces, v.treeMembers = nil, nil
+	v.dropShortcuts()
 	v.open = func(ev *evaluation, s span) columns {
 		return func(emit func(column) error) error {
 			return open(ev, s)(func(c column) error {

@@ -2,6 +2,7 @@ package promql
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -252,44 +253,61 @@ func (ev *evaluation) note(note error) { ev.plan.note(note) }
 func (p *Plan) Open(env *Env, req stream.Request, tree Opener) stream.Source {
 	return records(func(send func(stream.Record) error) error {
 		stack.GrowDeep()
-		ev := &evaluation{Env: env, plan: p, tree: p.absent.notedIn(tree), template: templateOf(req)}
-		switch err := p.verifyOrigins(ev); {
-		case err != nil:
-			return err
-		case !p.combines && p.result.stage != nil:
-			ev.template.Thin = req.Thin // storage can thin the result by thinning what it reads
-		case req.AllowPartial:
-			return errPartial
-		case req.Thin > 1:
-			send = thinned(req, send)
-		}
-		for ; len(p.prepare) > 0; p.prepare = p.prepare[1:] {
-			if err := p.prepare[0](ev); err != nil {
+		sent := req.After.Clone()
+		for {
+			err := p.run(env, req, tree, func(record stream.Record) error {
+				if p.combines { // or it has no joins
+					sent.Set(record.Position())
+				}
+				return send(record)
+			})
+			if !errors.Is(err, errTablesRefused) {
 				return err
 			}
+			req.After = sent.Clone()
 		}
-		l, s := &layout{Grid: p.result.grid, Grouping: allLabels}, spanOf(req)
-		for ; len(p.hidden) > 0; p.hidden = p.hidden[1:] {
-			if err := p.hidden[0](ev, s); err != nil {
-				return err
-			}
-		}
-		ev.tree = p.absent.leftOutOf(tree)
-		if err := p.absent.sendGaps(req, send); err != nil {
-			return err
-		}
-		if p.rawRange != nil {
-			return rawRange(env, p.rawRange, s, p.result.read(ev, nil, s.wholeSeries()))(send)
-		}
-		if p.result.pieces != nil {
-			return p.result.pieces(ev, s)(send)
-		}
-		result := p.result.regrouped(ev, l, s)
-		if stage := p.result.stage; stage != nil && len(stage.Relabels) > 0 {
-			result = fold(env, l.Grid, s, result)
-		}
-		return result(send)
 	}).source()
+}
+
+// run sends the result that answers req.
+func (p *Plan) run(env *Env, req stream.Request, tree Opener, send func(stream.Record) error) error {
+	ev := &evaluation{Env: env, plan: p, tree: p.absent.notedIn(tree), template: templateOf(req)}
+	switch err := p.verifyOrigins(ev); {
+	case err != nil:
+		return err
+	case !p.combines && p.result.stage != nil:
+		ev.template.Thin = req.Thin // storage can thin the result by thinning what it reads
+	case req.AllowPartial:
+		return errPartial
+	case req.Thin > 1:
+		send = thinned(req, send)
+	}
+	for ; len(p.prepare) > 0; p.prepare = p.prepare[1:] {
+		if err := p.prepare[0](ev); err != nil {
+			return err
+		}
+	}
+	l, s := &layout{Grid: p.result.grid, Grouping: allLabels}, spanOf(req)
+	for ; len(p.hidden) > 0; p.hidden = p.hidden[1:] {
+		if err := p.hidden[0](ev, s); err != nil {
+			return err
+		}
+	}
+	ev.tree = p.absent.leftOutOf(tree)
+	if err := p.absent.sendGaps(req, send); err != nil {
+		return err
+	}
+	if p.rawRange != nil {
+		return rawRange(env, p.rawRange, s, p.result.read(ev, nil, s.wholeSeries()))(send)
+	}
+	if p.result.pieces != nil {
+		return p.result.pieces(ev, s)(send)
+	}
+	result := p.result.regrouped(ev, l, s)
+	if stage := p.result.stage; stage != nil && len(stage.Relabels) > 0 || p.result.broadcast != nil {
+		result = fold(env, l.Grid, s, result)
+	}
+	return result(send)
 }
 
 // thinned leaves out the pieces of the series that req does not keep.

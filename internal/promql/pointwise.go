@@ -18,16 +18,19 @@ type pointwise struct {
 }
 
 func (p *pointwise) over(env *Env, in columns) columns {
-	return func(emit func(column) error) error {
-		apply := p.applyOperator
-		if p.Function != "" {
-			apply = newPointwiseCall(p).apply
-		}
-		return in(env.counted(func(c column) error {
-			apply(c)
-			return emit(c)
-		}))
+	return func(emit func(column) error) error { return in(p.into(env, emit)) }
+}
+
+// into returns the function that takes a column, and emits the result.
+func (p *pointwise) into(env *Env, emit func(column) error) func(column) error {
+	apply := p.applyOperator
+	if p.Function != "" {
+		apply = newPointwiseCall(p).apply
 	}
+	return env.counted(func(c column) error {
+		apply(c)
+		return emit(c)
+	})
 }
 
 func (p *pointwise) applyOperator(c column) {

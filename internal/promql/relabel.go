@@ -211,11 +211,16 @@ func relabeled(env *Env, in columns, relabels ...*relabel) columns {
 	return func(emit func(column) error) error {
 		r := newRelabeler(env, relabels)
 		defer r.close()
-		return in(func(c column) (err error) {
-			if c.key, err = r.apply(c.key); err != nil {
-				return err
-			}
-			return emit(c)
-		})
+		return in(r.into(emit))
+	}
+}
+
+// into returns the function that takes a column, and emits it with its new key.
+func (r *relabeler) into(emit func(column) error) func(column) error {
+	return func(c column) (err error) {
+		if c.key, err = r.apply(c.key); err != nil {
+			return err
+		}
+		return emit(c)
 	}
 }

@@ -21,8 +21,8 @@ func OpenShard(env *Env, req stream.Request, open Opener) stream.Source {
 	if err != nil {
 		return records(func(func(stream.Record) error) error { return err }).source()
 	}
-	sh := &shard{stage: s, encoded: req.Stage, env: env, open: open, span: spanOf(req), raw: req}
-	sh.raw.Stage, sh.raw.After, sh.raw.Through = nil, series.Cursor{}, nil
+	sh := &shard{stage: s, encoded: req.Stage, env: env, open: open, span: spanOf(req), raw: req, tables: req.Tables}
+	sh.raw.Stage, sh.raw.Tables, sh.raw.After, sh.raw.Through = nil, nil, series.Cursor{}, nil
 	if s.wanted = (timeRange{req.Start, req.End}); !s.keepsLabels() { // an export's excerpts have their own borders
 		read := s.wanted.toWholeChunks(time.Now())
 		sh.raw.Start, sh.raw.End = read.start, read.end
@@ -42,6 +42,20 @@ type shard struct {
 	span    span
 	raw     stream.Request // for all the samples that the stage needs
 	first   *peeked        // answers firstRequest
+	tables  []byte         // of the stage's joins
+}
+
+// copyStage returns the stage for a worker, which shares only its tables.
+func (sh *shard) copyStage() (*stage, error) {
+	s, err := decodeStage(sh.encoded)
+	if err != nil {
+		return nil, err
+	}
+	s.wanted = sh.wanted
+	for i, j := range s.Joins {
+		j.table = sh.Joins[i].table
+	}
+	return s, nil
 }
 
 func (sh *shard) firstRequest() stream.Request {
@@ -93,6 +107,11 @@ func (sh *shard) lastUnneeded() int64 {
 
 func (sh *shard) run(send func(stream.Record) error) error {
 	stack.Grow()
+	memory := sh.env.hold("the tables of a join")
+	defer memory.release()
+	if err := sh.loadTables(sh.tables, memory); err != nil {
+		return err
+	}
 	switch {
 	case sh.keepsLabels():
 		return sh.inOrder(sh.readFirst)(send)

@@ -32,10 +32,15 @@ type stage struct {
 	Operations []operation
 	// Relabels then give the series its labels.
 	Relabels []*relabel `json:",omitempty"`
+	// Joins then join it with the tables in Request.Tables, which take TableBytes once they are decoded.
+	Joins      []*tableJoin `json:",omitempty"`
+	TableBytes int64        `json:",omitempty"`
 	// Name is the name that all the series have, if the selector says so.
 	Name   string `json:",omitempty"`
 	Layout layout
 
+	// tables is set by the root, for its request.
+	tables []byte
 	// zone is set by decodeStage.
 	zone *calendar.Zone
 	// wanted is set by OpenShard. It has the times of the samples that count, of those that are read.
@@ -46,6 +51,24 @@ type stage struct {
 type operation struct {
 	Window    *window    `json:",omitempty"`
 	Pointwise *pointwise `json:",omitempty"`
+}
+
+// allOperations lists s's own operations, and those after its joins.
+func (s *stage) allOperations() []operation {
+	all := slices.Clip(s.Operations)
+	for _, j := range s.Joins {
+		all = append(all, j.Operations...)
+	}
+	return all
+}
+
+// allRelabels is like allOperations.
+func (s *stage) allRelabels() []*relabel {
+	all := slices.Clip(s.Relabels)
+	for _, j := range s.Joins {
+		all = append(all, j.Relabels...)
+	}
+	return all
 }
 
 // jsonBytes bounds the length of texts as a list in JSON.
@@ -83,7 +106,7 @@ func decodeStage(encoded []byte) (s *stage, err error) {
 		}
 		*zone = s.zone
 	}
-	for _, op := range s.Operations {
+	for _, op := range s.allOperations() {
 		if !op.isKnown() {
 			return nil, fault.New(fault.Unavailable, "this node does not know a function in the query's plan")
 		}
@@ -93,7 +116,7 @@ func decodeStage(encoded []byte) (s *stage, err error) {
 
 // remember spares a root that reads shards itself the decoding of a lone window. Scalars and ranks could not be shared.
 func (e *Env) remember(s *stage, encoded []byte) {
-	if len(s.Operations) == 1 && len(s.Operations[0].Window.Args) == 0 && s.Layout.Rank == nil && len(s.zones()) == 0 {
+	if len(s.Operations) == 1 && len(s.Joins) == 0 && len(s.Operations[0].Window.Args) == 0 && s.Layout.Rank == nil && len(s.zones()) == 0 {
 		e.stage, e.encodedStage = s, encoded
 	}
 }
@@ -119,7 +142,7 @@ func (s *stage) zones() (fields []**calendar.Zone) {
 			}
 		}
 	}
-	for _, op := range s.Operations {
+	for _, op := range s.allOperations() {
 		if w := op.Window; w != nil {
 			fields = append(fields, &w.Grid.Zone, &w.Zone)
 			inScalars(w.Args...)
@@ -185,13 +208,13 @@ func spanOf(req stream.Request) span { return span{req.After.Clone(), req.Throug
 // keepsLabels reports whether the records have the keys of the stored series.
 func (s *stage) keepsLabels() bool {
 	l := &s.Layout
-	return len(s.Relabels) == 0 && l.Grouping.equal(allLabels) && l.Reducer == aggregate.Unique && !l.Members
+	return len(s.Relabels)+len(s.Joins) == 0 && l.Grouping.equal(allLabels) && l.Reducer == aggregate.Unique && !l.Members
 }
 
 // onlyDropsName reports whether all the series have one name, and are sorted by the rest of their labels.
 func (s *stage) onlyDropsName() bool {
 	l := &s.Layout
-	changesMore := slices.ContainsFunc(s.Relabels, func(r *relabel) bool { return !r.dropsName() })
+	changesMore := len(s.Joins) > 0 || slices.ContainsFunc(s.Relabels, func(r *relabel) bool { return !r.dropsName() })
 	dropsName := l.Grouping.equal(withoutName) || l.Grouping.equal(allLabels) && len(s.Relabels) > 0
 	return s.Name != "" && dropsName && !changesMore && l.Reducer == aggregate.Unique && l.Rank == nil
 }
@@ -213,8 +236,8 @@ const freeOperationBytes = 64 << 10
 
 // extraBytes returns what the operations hold beyond ShardBytes.
 func (s *stage) extraBytes() int64 {
-	bytes := s.zone.Bytes() - windowBytes - freeOperationBytes
-	for _, op := range s.Operations {
+	bytes := s.zone.Bytes() - windowBytes - freeOperationBytes + len(s.Joins)*tableJoinBytes
+	for _, op := range s.allOperations() {
 		bytes += op.bytes()
 	}
 	return int64(max(bytes, 0))

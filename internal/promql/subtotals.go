@@ -13,8 +13,9 @@ const subtotalBytes = 1 << 20
 // than that which has the values in its cache. So it adds them up itself, over many batches, and hands in
 // only the sums: when they are full, and at the end. Partials combine in any order, so the result is the same.
 type subtotals struct {
-	layout   *layout
-	relabels *relabeler
+	layout *layout
+	// tail ends in add.
+	tail *stageTail
 	// handIn takes a partial at its position, and may change it.
 	handIn func(position []byte, sums *aggregate.Partial) error
 
@@ -23,24 +24,38 @@ type subtotals struct {
 	position   []byte
 }
 
-// canSubtotal reports whether s aggregates, and a worker has the memory to find a series' group.
-func (s *stage) canSubtotal() bool {
-	return s.Layout.Reducer != aggregate.Unique && areCheap(s.Relabels)
+const (
+	// maxSubtotalResults limits the columns that joins make of one, all of which a worker takes even if the first fills it.
+	maxSubtotalResults = 16
+	// resultBytes covers the partial of one such column, with a long key.
+	resultBytes = 128 << 10
+)
+
+// subtotalMemory returns what a worker needs to keep subtotals of s, or 0 if it cannot.
+func (s *stage) subtotalMemory() int64 {
+	relabels, results := s.allRelabels(), s.mostResults(maxSubtotalResults+1)
+	if s.Layout.Reducer == aggregate.Unique || !areCheap(relabels) || results > maxSubtotalResults {
+		return 0
+	}
+	bytes := int64(subtotalBytes + results*resultBytes)
+	for _, r := range relabels {
+		bytes += r.Bytes
+	}
+	return bytes
 }
 
-func newSubtotals(env *Env, s *stage, handIn func([]byte, *aggregate.Partial) error) *subtotals {
-	return &subtotals{
-		layout: &s.Layout, relabels: newRelabeler(env, s.Relabels), handIn: handIn,
-		byPosition: make(map[string]*aggregate.Partial),
-	}
+// newSubtotals takes a worker's env, which counts no memory, so nothing is to be closed.
+func newSubtotals(env *Env, of *stage, handIn func([]byte, *aggregate.Partial) error) *subtotals {
+	s := &subtotals{layout: &of.Layout, handIn: handIn, byPosition: make(map[string]*aggregate.Partial)}
+	s.tail = of.newTail(env, s.add)
+	return s
 }
 
 func (s *subtotals) isFull() bool { return s.bytes >= subtotalBytes }
 
-// add takes a column that has its stored series' labels.
-func (s *subtotals) add(c column) (err error) {
-	if c.key, err = s.relabels.apply(c.key); err != nil || isBlank(c.values) {
-		return err
+func (s *subtotals) add(c column) error {
+	if isBlank(c.values) {
+		return nil
 	}
 	s.position = s.layout.position(s.position[:0], c)
 	sums := s.byPosition[string(s.position)]
@@ -51,7 +66,7 @@ func (s *subtotals) add(c column) (err error) {
 		s.bytes += entryBytes + len(s.position)
 	}
 	s.bytes -= sums.Bytes()
-	err = sums.Add(s.layout.Reducer, c.values)
+	err := sums.Add(s.layout.Reducer, c.values)
 	s.bytes += sums.Bytes()
 	return err
 }

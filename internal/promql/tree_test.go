@@ -2,6 +2,7 @@ package promql_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,8 +33,11 @@ type tree struct {
 	tableBytes int64
 	rootPasses int // or 0 for any number
 	workers    int
-	onWorking  func()
-	onOpen     func() // of a raw stream
+	// refuses, if set, returns the error with which a leaf refuses the tables of a join, or nil.
+	refuses   func() error
+	rootBytes int64 // or 0 for plenty
+	onWorking func()
+	onOpen    func() // of a raw stream
 	// faults, if set, drops streams at random on every tier and opens them again at their
 	// cursors. It also cuts the stored series into pieces of a few samples.
 	faults *rand.Rand
@@ -42,6 +46,8 @@ type tree struct {
 	reserved, peak int64
 	open           int // raw streams
 	sent           int // raw records
+	atRoot         int // records that the root has received
+	tablesSent     int // requests with tables that leaves have received
 }
 
 func newTree(all []stored, shards int) *tree {
@@ -140,6 +146,13 @@ func (t *tree) below(req stream.Request) stream.Source {
 }
 
 func (t *tree) subtree(req stream.Request) stream.Source {
+	if len(req.Tables) > 0 && len(req.Shards) == 1 {
+		if t.tablesSent++; t.refuses != nil {
+			if err := t.refuses(); err != nil {
+				return refusal{err}
+			}
+		}
+	}
 	switch {
 	case req.Stage == nil:
 		return t.raw(req)
@@ -147,6 +160,22 @@ func (t *tree) subtree(req stream.Request) stream.Source {
 		return promql.OpenShard(t.env(), req, t.raw)
 	}
 	return promql.Fold(t.env(), req, t.below(req))
+}
+
+type refusal struct{ err error }
+
+func (r refusal) Next() (stream.Record, error) { return nil, r.err }
+func (refusal) Close()                         {}
+
+// A countedSource counts its records.
+type countedSource struct {
+	stream.Source
+	count *int
+}
+
+func (s countedSource) Next() (stream.Record, error) {
+	*s.count++
+	return s.Source.Next()
 }
 
 func (t *tree) failing(req stream.Request, open promql.Opener) stream.Source {
@@ -190,7 +219,8 @@ func (t *tree) query(req stream.Query) (result prometheus.Matrix, plan *promql.P
 	source := t.failing(req.Request, func(rest stream.Request) stream.Source {
 		env := t.env()
 		env.MaxPasses = t.rootPasses
-		return plan.Open(env, rest, t.below)
+		env.MaxBytes = cmp.Or(t.rootBytes, env.MaxBytes)
+		return plan.Open(env, rest, func(req stream.Request) stream.Source { return countedSource{t.below(req), &t.atRoot} })
 	})
 	defer func() {
 		if source.Close(); t.reserved != 0 || t.open != 0 {

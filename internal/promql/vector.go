@@ -32,6 +32,8 @@ type vector struct {
 	pieces func(*evaluation, span) records
 	// treeMembers, if set, is members with the sorting done by the tree, which has more memory and passes for it.
 	treeMembers func(*evaluation, grouping, span) columns
+	// broadcast, if set, lets the leaves compute what open does on the root.
+	broadcast *broadcast
 	// sorted says that open gives each series and block once, in order.
 	sorted bool
 	// nameless says that no series has a metadata label.
@@ -39,6 +41,9 @@ type vector struct {
 	// isRanked says that open sets evaluation.place before each column.
 	isRanked bool
 }
+
+// dropShortcuts leaves open as the only way to v's series. It comes before any change to that.
+func (v *vector) dropShortcuts() { v.pieces, v.treeMembers, v.broadcast = nil, nil, nil }
 
 // then applies an operation, which keeps the labels.
 func (v vector) then(op operation) vector {
@@ -48,10 +53,11 @@ func (v vector) then(op operation) vector {
 	case op.Window != nil:
 		v = v.distinct()
 	}
-	steps, open, members := v.grid, v.open, v.treeMembers
-	v.pieces, v.treeMembers = nil, nil
-	if op.Window != nil {
+	steps, open, members, inTree := v.grid, v.open, v.treeMembers, v.broadcast
+	if v.dropShortcuts(); op.Window != nil {
 		v.grid = op.Window.Grid
+	} else {
+		v.broadcast = inTree.then([]operation{op}, nil)
 	}
 	if v.stage != nil {
 		v.stage.Operations = append(v.stage.Operations, op)
@@ -80,8 +86,9 @@ func (v vector) dropName() vector {
 }
 
 func (v vector) relabel(r *relabel) vector {
-	open := v.open
-	v.sorted, v.pieces, v.treeMembers = false, nil, nil
+	open, inTree := v.open, v.broadcast
+	v.dropShortcuts()
+	v.sorted, v.broadcast = false, inTree.then(nil, []*relabel{r})
 	v.nameless = r.dropsName() || v.nameless && !isMetadata(r.Target)
 	if r.dropsName() {
 		v.erased = slices.Concat(v.erased, metadata)
@@ -135,6 +142,10 @@ func (v vector) regrouped(ev *evaluation, l *layout, s span) records {
 	switch {
 	case v.stage != nil:
 		return v.read(ev, l, s)
+	case v.broadcast != nil:
+		inTree := v.broadcast
+		v.broadcast = nil
+		return inTree.read(ev, l, s, v.regrouped(ev, l, s))
 	case v.isInOrder(l) && l.Members:
 		groups := span{series.Cursor{Key: groupOf(s.after.Key)}, groupOf(s.through)}
 		return inOrder(l, s, v.open(ev, groups.wholeSeries()))
@@ -168,7 +179,7 @@ func (v vector) read(ev *evaluation, l *layout, s span) records {
 		}
 		if l != nil {
 			stage := *v.stage
-			stage.Layout = *l
+			stage.Layout, req.Tables = *l, stage.tables
 			if req.Stage, err = stage.encode(); err != nil {
 				return err
 			}

@@ -100,6 +100,9 @@ func (r *streamRun) evaluate(plan *promql.Plan) error {
 		maxPasses = tables * maxShardPasses
 	}
 	r.env = r.newEnv(memory, excess, tables, maxPasses, workers)
+	if r.req.Tier > 1 {
+		r.env.Children = r.req.children()
+	}
 	return r.pump.Run(r.req.Request, func(req stream.Request) (stream.Source, error) {
 		r.env.Restart()
 		if plan != nil {

@@ -150,6 +150,9 @@ func (in *input) poll(a *attempt) error {
 		in.restart(a)
 		return nil
 	}
+	if fault.ReasonOf(err) == fault.TooNew && len(in.rest.Tables) > 0 { // the node is sound, and the root has another way
+		return err
+	}
 	if fault.ReasonOf(err) == fault.Split {
 		in.run.cfg.Topology.LagsBehind(a.node)
 	}

@@ -100,6 +100,8 @@ type Request struct {
 	ShardCount int `cbor:"41,keyasint,omitzero"`
 	// Stage is the part of a query that the tree computes from the samples, as package promql encodes it.
 	Stage []byte `cbor:"10,keyasint,omitzero"`
+	// Tables has the tables that Stage joins series with. If any node refuses the field, its parents try no spare, and the root does without.
+	Tables []byte `cbor:"120,keyasint,omitzero"`
 	// AllowPartial turns a shard without a quorum into a Gap record.
 	AllowPartial bool `cbor:"12,keyasint,omitzero"`
 	// ShardWait is how long to wait for a shard's quorum.
