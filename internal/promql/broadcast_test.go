@@ -120,9 +120,12 @@ func TestRandomJoins(t *testing.T) {
 			sound := newTree(assets(g.Rand, 9, 90), 1+g.IntN(4))
 			db, joinedBelow := toStorage(t, sound.series), 0
 			for range perData {
-				req := stream.Query{PromQL: g.join(), Step: pick[int64](g.Rand, minute, minute, 97_000, 10*minute, 1700)}
+				req := stream.Query{PromQL: g.join(), Step: pick[int64](g.Rand, minute, minute, 97_000, 10*minute)}
 				req.Start = g.Int64N(40) * minute
 				req.End = req.Start + pick(g.Rand, 0, 89*minute, g.Int64N(70*minute))
+				if g.IntN(25) == 0 {
+					req.Step = 2900 // two blocks
+				}
 				sound.tablesSent = 0
 				want, got := ask(t.Context(), defaultEngine, db, req), answer(sound, req)
 				if problem := difference(want, got, g.rounds); problem != "" {

@@ -170,7 +170,7 @@ func (sh *shard) pool(t *table, emit func(column) error) *pool {
 
 // canBatch reports whether a series' values fit a batch, and the operations fit WorkerBytes.
 func (s *stage) canBatch() bool {
-	const mostExtraBytes = 256 << 10
+	const mostSteps, mostExtraBytes = 4 * batchValues, 256 << 10
 	hasSubquery := slices.ContainsFunc(s.Operations[1:], func(op operation) bool { return op.Window != nil }) // whose range has no bound
-	return s.Layout.Grid.Steps <= batchValues && !hasSubquery && s.extraBytes() <= mostExtraBytes && !s.hasLongText()
+	return s.Layout.Grid.Steps <= mostSteps && !hasSubquery && s.extraBytes() <= mostExtraBytes && !s.hasLongText()
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"container/heap"
 	"math"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -20,6 +21,7 @@ type rank struct {
 type ranking struct {
 	*rank
 	steps []pointHeap
+	room  []rankedPoint // of those heaps, while they have one point at most
 	bytes int
 }
 
@@ -33,12 +35,20 @@ type rankedPoint struct {
 
 type member struct {
 	key    series.Key
-	places int // the number of steps at which it is among the best
+	places int   // the number of steps at which it is among the best
+	won    []win // those steps, once all series have been offered
+}
+
+// A win is a step at which a series is among the best.
+type win struct {
+	step  int
+	score float64
 }
 
 const (
 	rankedPointBytes = 48 // with room for its slice to grow, and for the list of winners
-	memberBytes      = 48
+	memberBytes      = 80
+	stepBytes        = 40 // a heap, and its room
 )
 
 func (c rankedPoint) isWorse(score float64, key series.Key) bool {
@@ -54,8 +64,14 @@ func (p *pointHeap) Pop() (c any) {
 	return c
 }
 
-func newRanking(r *rank, steps int) *ranking {
-	return &ranking{rank: r, steps: make([]pointHeap, steps), bytes: entryBytes + 24*steps}
+// reset empties r for a block of so many steps. It keeps a point's room for each of them.
+func (r *ranking) reset(steps int) {
+	r.steps, r.room = slices.Grow(r.steps[:0], steps)[:steps], slices.Grow(r.room[:0], steps)[:steps]
+	clear(r.room)
+	for i := range r.steps {
+		r.steps[i] = r.room[i : i : i+1]
+	}
+	r.bytes = entryBytes + stepBytes*steps
 }
 
 func (r *rank) score(value float64) float64 {
@@ -81,7 +97,9 @@ func (r *ranking) offer(key series.Key, first int, values []float64) {
 		}
 		added.places++
 		if !isFull {
-			heap.Push(p, rankedPoint{score, added})
+			if *p = append(*p, rankedPoint{score, added}); len(*p) > 1 { // heap.Push would allocate
+				heap.Fix(p, len(*p)-1)
+			}
 			r.bytes += rankedPointBytes
 			continue
 		}
@@ -95,32 +113,31 @@ func (r *ranking) offer(key series.Key, first int, values []float64) {
 	}
 }
 
+// winWork is what listing a win costs, which misses the cache.
+const winWork = 8
+
 // winners emits a column for each series that has a place.
 func (r *ranking) winners(env *Env, first int, emit func(column) error) error {
-	type place struct {
-		rankedPoint
-		step int
-	}
-	count := 0
-	for _, p := range r.steps {
-		count += len(p)
-	}
-	places := make([]place, 0, count)
+	var winners []*member
 	for step, p := range r.steps {
 		for _, c := range p {
-			places = append(places, place{c, step})
+			if c.member.won == nil {
+				winners, c.member.won = append(winners, c.member), make([]win, 0, c.member.places)
+			}
+			c.member.won = append(c.member.won, win{step, c.score})
+		}
+		if err := env.worked(len(p) * winWork); err != nil {
+			return err
 		}
 	}
-	byKey := func(a, b place) int { return bytes.Compare(a.member.key, b.member.key) }
-	if err := sortWorking(env, places, 1, byKey); err != nil {
+	if err := sortWorking(env, winners, 1, func(a, b *member) int { return bytes.Compare(a.key, b.key) }); err != nil {
 		return err
 	}
 	var values []float64
-	for len(places) > 0 {
-		winner := places[0].member
+	for _, winner := range winners {
 		values = blank(values, len(r.steps))
-		for ; len(places) > 0 && places[0].member == winner; places = places[1:] {
-			values[places[0].step] = r.score(places[0].score)
+		for _, w := range winner.won {
+			values[w.step] = r.score(w.score)
 		}
 		if err := emit(column{winner.key, first, values}); err != nil {
 			return err
@@ -134,18 +151,36 @@ func best(env *Env, r *rank, members columns) columns {
 	return func(emit func(column) error) error {
 		memory := env.hold("the ranking of one group")
 		defer memory.release()
-		var current *ranking
+		emit = env.counted(emit)
+		// A group's first member waits for a second. In a table of assets most have none, and need no ranking.
+		var first column
+		current, count := &ranking{rank: r}, 0
 		add := func(member column) error {
-			if current == nil {
-				current = newRanking(r, len(member.values))
+			switch count++; count {
+			case 1:
+				first = column{append(first.key[:0], member.key...), member.first, append(first.values[:0], member.values...)}
+				return nil
+			case 2:
+				current.reset(len(first.values))
+				current.offer(first.key, first.first, first.values)
 			}
 			current.offer(member.key, member.first, member.values)
 			return memory.resize(int64(current.bytes))
 		}
-		return eachGroup(members, env.counted(add), func(_ series.Key, first int) error {
-			ended := current
-			current = nil
-			return ended.winners(env, first, env.counted(emit))
+		return eachGroup(members, env.counted(add), func(series.Key, int) error {
+			isAlone := count == 1
+			if count = 0; !isAlone {
+				return current.winners(env, first.first, emit)
+			}
+			for i, k := range r.K.column(first.first) {
+				if k < 1 {
+					first.values[i] = absent
+				}
+			}
+			if isBlank(first.values) {
+				return nil
+			}
+			return emit(first)
 		})
 	}
 }
@@ -167,15 +202,17 @@ func (p *pruner) prune(block []byte, c column) {
 	if p.rankings == nil {
 		return
 	}
-	r, before := p.rankings[string(block)], -len(block)
-	if r == nil {
-		r = newRanking(p.rank, len(c.values))
-		p.rankings[string(block)] = r
+	r, grown := p.rankings[string(block)], 0
+	if r == nil { // the first member passes, since many groups have no other
+		p.rankings[string(block)], grown = &ranking{rank: p.rank}, entryBytes+len(block)
 	} else {
-		before = r.bytes
+		if grown = -r.bytes; r.steps == nil {
+			r.reset(len(c.values))
+		}
+		r.offer(c.key, c.first, c.values)
+		grown += r.bytes
 	}
-	r.offer(c.key, c.first, c.values)
-	if p.memory.tryResize(p.memory.bytes+int64(r.bytes-before)) != nil || p.memory.bytes > p.memory.env.TableBytes/2 {
+	if p.memory.tryResize(p.memory.bytes+int64(grown)) != nil || p.memory.bytes > p.memory.env.TableBytes/2 {
 		p.close()
 	}
 }

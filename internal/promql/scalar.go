@@ -45,6 +45,9 @@ func (s *scalar) varies() bool {
 
 // column returns the values of the block that begins at first. The caller must not change them.
 func (s *scalar) column(first int) []float64 {
+	if len(s.Values) == 1 && len(s.block) >= s.Grid.blockLen(first) {
+		return s.block[:s.Grid.blockLen(first)]
+	}
 	if s.block != nil && s.first == first {
 		return s.block
 	}

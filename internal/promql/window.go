@@ -70,6 +70,7 @@ func (w *window) over(env *Env, in samples) columns {
 
 func (w *window) newSlider(env *Env, emit func(column) error) *slider {
 	s := &slider{window: w, env: env, emit: emit, memory: env.hold("the range of one series"), isPinned: w.isSameAtEachStep()}
+	s.maySettle = w.dependsOnlyOnSamples()
 	s.chooseKernel()
 	return s
 }
@@ -101,7 +102,8 @@ type slider struct {
 	total     *runningTotal
 	landmarks landmarks
 	// weigher takes the place of a kernel if the Function is timeWeighted.
-	weigher *weigher
+	weigher   *weigher
+	maySettle bool // decideSteady applies
 	// pinned is the series' value at every step, if the window isPinned.
 	isPinned bool
 	pinned   float64
@@ -260,6 +262,10 @@ const selectWork = 6
 
 // decide computes the next steps into out: at least one, and none whose range ends after known.
 func (s *slider) decide(run chunk.Samples, known int64, perStep int, out []float64) error {
+	if steps, err := s.decideSteady(run, known, out); steps > 0 || err != nil {
+		s.step += steps
+		return err
+	}
 	if s.Function == selectValue && s.At == nil && !s.followsCalendar() {
 		steps := s.selectValues(run, s.end(s.step), known, perStep, out)
 		s.step += steps
