@@ -136,13 +136,19 @@ func (b *broadcast) withTables(ev *evaluation, memory *holding) (*vector, error)
 		if table != nil {
 			s.tables, s.TableBytes = table.Append(s.tables), s.TableBytes+int64(table.Bytes())
 		}
-		// Each child is sent a copy, and so is a spare.
-		copies := int64(cap(s.tables) + (ev.Children+1)*len(s.tables))
-		if source.isGivenUp = table == nil || len(s.tables) > maxTableBytes || !ev.fitsTable(memory, copies); source.isGivenUp {
+		if source.isGivenUp = table == nil || len(s.tables) > maxTableBytes || !ev.fitsTable(memory, ev.copiesOf(s.tables)); source.isGivenUp {
 			return nil, nil
 		}
 	}
 	return many, nil
+}
+
+// copiesOf returns the memory of some tables, and of the requests that take them to each child and to a spare.
+func (e *Env) copiesOf(tables []byte) int64 { return int64(cap(tables) + (e.Children+1)*len(tables)) }
+
+// HoldTables reserves the copies of a parent's tables for as long as e is used. It comes before any request to a child.
+func (e *Env) HoldTables(req stream.Request) error {
+	return e.hold("the tables of a join").resize(e.copiesOf(req.Tables))
 }
 
 // fitsTable reports whether a holding could take so many bytes for tables, and still leave most of the query's memory to its groups.

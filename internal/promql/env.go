@@ -23,7 +23,7 @@ type Env struct {
 	MaxPasses int
 	// Workers is the number of further goroutines, of WorkerBytes each, that a pool may have.
 	Workers int
-	// Children is the most query servers to which the root sends a copy of one request.
+	// Children is the most query servers to which this one sends a copy of one request.
 	Children int
 	// Working is called often while there is nothing to return. Its error ends the stream.
 	Working func() error

@@ -103,6 +103,9 @@ func (r *streamRun) evaluate(plan *promql.Plan) error {
 	if r.req.Tier > 1 {
 		r.env.Children = r.req.children()
 	}
+	if err := r.env.HoldTables(r.req.Request); err != nil {
+		return err
+	}
 	return r.pump.Run(r.req.Request, func(req stream.Request) (stream.Source, error) {
 		r.env.Restart()
 		if plan != nil {

@@ -140,11 +140,9 @@ func (e *Engine) overhead(j streamJob) int {
 	if j.Tally != nil {
 		each += len(j.Tally.After.Key) + len(j.Tally.Through)
 	}
-	once := runBytes + len(j.Confirmed)*confirmedBytes + 2*len(j.Tables)
+	once := runBytes + len(j.Confirmed)*confirmedBytes
 	if j.Tier == 1 {
 		each, once = 2*each, once+quorum.ScratchBytes
-	} else {
-		each += len(j.Tables)
 	}
 	if j.plan != nil || j.Stage != nil {
 		once += operatorFloor
