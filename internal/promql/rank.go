@@ -202,8 +202,8 @@ func (p *pruner) prune(block []byte, c column) {
 	if p.rankings == nil {
 		return
 	}
-	r, grown := p.rankings[string(block)], 0
-	if r == nil { // the first member passes, since many groups have no other
+	var grown int
+	if r := p.rankings[string(block)]; r == nil { // the first member passes, since many groups have no other
 		p.rankings[string(block)], grown = &ranking{rank: p.rank}, entryBytes+len(block)
 	} else {
 		if grown = -r.bytes; r.steps == nil {

@@ -1,6 +1,8 @@
 package promql
 
 import (
+	"slices"
+
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/promql/lookup"
@@ -53,8 +55,8 @@ func (s *stage) mostResults(limit int) int {
 
 // into returns the function that takes a column, and emits its results. Those have not been relabeled.
 func (j *tableJoin) into(env *Env, emit func(column) error) func(column) error {
-	for i := len(j.Operations) - 1; i >= 0; i-- {
-		emit = j.Operations[i].Pointwise.into(env, emit)
+	for _, op := range slices.Backward(j.Operations) {
+		emit = op.Pointwise.into(env, emit)
 	}
 	emit = env.counted(emit)
 	reader := j.table.NewReader()
@@ -110,9 +112,9 @@ func (s *stage) newTail(env *Env, emit func(column) error) *stageTail {
 			t.relabelers, emit = append(t.relabelers, r), r.into(emit)
 		}
 	}
-	for i := len(s.Joins) - 1; i >= 0; i-- {
-		relabel(s.Joins[i].Relabels)
-		emit = s.Joins[i].into(env, emit)
+	for _, j := range slices.Backward(s.Joins) {
+		relabel(j.Relabels)
+		emit = j.into(env, emit)
 	}
 	relabel(s.Relabels)
 	t.take = emit

@@ -83,7 +83,8 @@ func (b *Builder) Add(group, variant series.Key, first int, values []float64) {
 	}
 	runs := b.groups[string(group)]
 	had, bits := len(runs), unsafecast.Slice[int64](values)
-	for at, n := 0, 0; at < len(values); at += n {
+	var n int
+	for at := 0; at < len(values); at += n {
 		if n = leadingEqual(bits[at:]); series.IsStale(values[at]) {
 			continue
 		}
