@@ -7,7 +7,7 @@ package chunk
 func (e *Encoder) AppendCompact(dst, src []byte, d *Decoder) ([]byte, error) {
 	if s, ok := d.readOnOneScale(src); ok {
 		out, valueBytes := e.appendScaled(dst, &s)
-		if !e.collectTable(asFloats(s.Integers), &conversion{integers: s.Integers}, valueBytes) {
+		if !e.collectTable(Samples{s.Times, asFloats(s.Integers)}, &conversion{integers: s.Integers}, valueBytes) {
 			return out, nil
 		}
 	}

@@ -30,7 +30,7 @@ func (e *Encoder) Append(dst []byte, s Samples) []byte {
 	e.values.convert(s.Values, true)
 	e.trials = e.values.append(e.trials[:0], &e.columns)
 	size, scaleByte, usedRice := len(e.trials), e.values.scaleByte(), e.columns.usedRice
-	if e.collectTable(s.Values, &e.values, size) {
+	if e.collectTable(s, &e.values, size) {
 		e.trials = e.table.append(e.trials, &e.values, &e.columns)
 		if tabled := e.trials[size:]; len(tabled) < size {
 			return e.finish(append(dst, tabled...), start, tableScale)
@@ -80,12 +80,12 @@ func (e *Encoder) finish(dst []byte, start int, scaleByte byte) []byte {
 	return dst
 }
 
-// collectTable reports whether values, which take size bytes as c has them, are worth trying with a table.
-func (e *Encoder) collectTable(values []float64, c *conversion, size int) bool {
-	if len(values) < minTabled || 8*size < minTabledBits*len(values) {
+// collectTable reports whether the values of s, which take size bytes as c has them, are worth trying with a table.
+func (e *Encoder) collectTable(s Samples, c *conversion, size int) bool {
+	most := uint64(mostEntries(s.Len(), s.Times[s.Len()-1]-s.Times[0]))
+	if most == 0 || 8*size < minTabledBits*s.Len() {
 		return false
 	}
-	most := uint64(min(MaxEntries, len(values)/2))
 	if len(c.corrections) == 0 {
 		if isDense(c.integers, e.columns.unit) {
 			return false
@@ -97,7 +97,7 @@ func (e *Encoder) collectTable(values []float64, c *conversion, size int) bool {
 	if e.table == nil {
 		e.table = new(tableWriter)
 	}
-	return e.table.collect(values, int(most))
+	return e.table.collect(s.Values, int(most))
 }
 
 // interval estimates the time between samples, as the median of three spans so

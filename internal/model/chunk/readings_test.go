@@ -61,6 +61,24 @@ func TestArithmeticOnRegistersCostsLittle(t *testing.T) {
 	}
 }
 
+// A transformer's sensor has steps of 0.067, which its gateway rounds to a float32.
+func TestADayOfASlowMeterGetsATableAndAShorterChunkNone(t *testing.T) {
+	r := rand.New(rand.NewPCG(13, 14))
+	reading := func(int) float64 { return float64(float32(math.Round(float64(200+r.IntN(30))*66.98) / 1000)) }
+	day := build(96, func(i int) int64 { return 15 * everyMinute(i) }, reading)
+	short := build(96, everyMinute, func(i int) float64 { return day.Values[i] })
+	var e Encoder
+	var d Decoder
+	tabled, plain := roundTrip(t, &e, &d, day), roundTrip(t, &e, &d, short)
+	if tabled > plain*9/10 || e.Append(nil, short)[1] == tableScale {
+		t.Errorf("the day takes %d bytes, and the same values a minute apart %d", tabled, plain)
+	}
+	parts := e.Append(e.Append(nil, day.Slice(0, 40)), day.Slice(40, 96))
+	if merged, err := e.AppendCompact(nil, parts, &d); err != nil || len(merged) != tabled {
+		t.Errorf("merged from parts, the day takes %d bytes and not %d: %v", len(merged), tabled, err)
+	}
+}
+
 func TestJumpsDoNotWidenTheirBlocks(t *testing.T) {
 	x := registers(rand.New(rand.NewPCG(9, 10)), 5000, 3)
 	s := build(len(x), everyMinute, func(i int) float64 { return x[i] })

@@ -15,7 +15,11 @@ const (
 	MaxEntries = 512
 	// A table rarely pays among fewer values, or if they take fewer bits each without it.
 	minTabled, minTabledBits = 256, 2
+	// It does gain a little among minTabledInDay, which is worth the time if the chunk spans most of a day.
+	// Such a chunk is all that a slow meter will ever have for that day, while a shorter one is soon merged.
+	minTabledInDay, mostOfADay = 48, Window * 3 / 4
 	// A search for a table ends once it has found this many entries, and a third of the values seen besides.
+	// Among few values, a third of them all takes the place of this number.
 	earlyEntries = 64
 
 	slotBits = 11
@@ -27,6 +31,18 @@ type tableWriter struct {
 	found   []int64               // the entries' bits, in the order of their first use
 	numbers []uint16              // of each value's entry in found
 	entries []int64               // the entries' bits, in order
+}
+
+// mostEntries returns the size of the largest table that is worth trying for count values, which span some time.
+func mostEntries(count int, span int64) int {
+	switch {
+	case count >= minTabled:
+		return min(MaxEntries, count/2)
+	case count >= minTabledInDay && span >= mostOfADay:
+		return count * 2 / 3
+	default:
+		return 0
+	}
 }
 
 // isDense reports whether neighbours in x often differ by just their column's unit.
@@ -46,10 +62,11 @@ func isDense(x []int64, unit int64) bool {
 func (t *tableWriter) collect(values []float64, most int) (ok bool) {
 	clear(t.slots[:])
 	t.found, t.numbers = t.found[:0], resize(t.numbers, len(values))
+	early := min(earlyEntries, len(values)/3)
 	for i, bits := range asIntegers(values) {
 		slot := t.slot(bits)
 		if *slot == 0 {
-			if len(t.found) == most || len(t.found) > earlyEntries+i/3 {
+			if len(t.found) == most || len(t.found) > early+i/3 {
 				return false
 			}
 			t.found = append(t.found, bits)
