@@ -6,14 +6,17 @@ import (
 	"kestrelgrid.example/sluice/internal/base/huge"
 )
 
-// An arena gives out lines by reference. The reference 0 is no line.
+// An arena gives out lines and halves by reference. The reference 0 is neither.
 type arena struct {
 	pages  [][]line
 	spare  []line // for the next pages
 	last   uint32
 	free   uint32 // chained by previous
-	expect int    // until it has so many lines, it doubles
+	expect int    // the lines that it will probably need at least
 	moved  int64  // see Head.Moved
+
+	nextHalf uint32 // the other side of the last half given out, if it is still unused
+	epoch    int64  // the time of the first sample
 }
 
 const (
@@ -24,6 +27,7 @@ const (
 )
 
 func (a *arena) bytes() int64      { return int64(len(a.pages)*pageLines+len(a.spare)) * lineBytes }
+func (a *arena) spareBytes() int64 { return int64(len(a.spare)) * lineBytes }
 func (a *arena) at(i uint32) *line { return &a.pages[i/pageLines][i%pageLines] }
 
 // allocate returns a line that may hold anything.
@@ -41,14 +45,18 @@ func (a *arena) allocate() uint32 {
 
 func (a *arena) addPage() {
 	if len(a.spare) == 0 {
-		pages := max(len(a.pages)/16, min(a.expect/pageLines-len(a.pages), len(a.pages)), 1)
+		pages := max(len(a.pages)/16, min(a.expect/pageLines/8, len(a.pages)), 1)
 		a.spare = huge.Make[line](min(pages, maxGrowthPages) * pageLines)
 	}
 	a.pages, a.spare = append(a.pages, a.spare[:pageLines]), a.spare[pageLines:]
 }
 
-// release frees a line, and returns the one before it.
+// release frees a line or a half, and returns the line before it.
 func (a *arena) release(i uint32) (previous uint32) {
+	if isHalf(i) {
+		a.releaseHalf(i)
+		return 0
+	}
 	l := a.at(i)
 	previous, l.previous, a.free = l.previous, a.free, i
 	return previous

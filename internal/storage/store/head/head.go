@@ -1,6 +1,6 @@
 // Package head holds the samples that are not in a file yet, by the number of their series.
 //
-// A series has a tail of up to 127 samples in order of time, which is a chain of lines. Beneath that it has
+// A series has a tail of up to 127 samples in order of time, which is a chain of lines, or at first half of one. Beneath that it has
 // fragments, which are encoded as chunks. A full node seals its head before any live series has a
 // fragment. So that head is an index and lines, without a pointer for the collector to follow.
 //
@@ -40,13 +40,13 @@ type Head struct {
 // New returns an empty head, which makes room for so many series at its first write.
 func New(expect int) *Head {
 	none := piece.Range{Start: math.MaxInt64, End: math.MinInt64}
-	return &Head{Times: none, FirstNumber: math.MaxUint64, expect: expect / bucketRefs, lines: arena{expect: expect}}
+	return &Head{Times: none, FirstNumber: math.MaxUint64, expect: expect / bucketRefs, lines: arena{expect: expect / 2}}
 }
 
 // Successor returns an empty head that expects the series of h, and a few more.
 func (h *Head) Successor() *Head {
 	next := New(h.series)
-	next.expect = h.tails.used + h.tails.used/32
+	next.expect = h.expectedBuckets()
 	return next
 }
 
@@ -57,6 +57,14 @@ func (h *Head) Len() int { return h.series }
 func (h *Head) Bytes() int64 {
 	return h.tails.bytes() + h.lines.bytes() + h.folds.bytes() + h.foldedBytes
 }
+
+// SpareBytes returns the part of Bytes that the next samples will fill. The head takes its memory in large steps.
+func (h *Head) SpareBytes() int64 { return h.lines.spareBytes() }
+
+// SuccessorBytes returns what the Successor of h takes at its first write.
+func (h *Head) SuccessorBytes() int64 { return indexBytes(h.expectedBuckets()) }
+
+func (h *Head) expectedBuckets() int { return h.tails.used + h.tails.used/32 }
 
 // Crowded reports whether a series has so many fragments that adding another has become slow.
 func (h *Head) Crowded() bool { return h.mostFragments >= 16<<10 }
@@ -79,12 +87,8 @@ func (h *Head) AddSamples(items []command.Item, scratch *Scratch) error {
 		tail := h.tails.place(item.Number)
 		t, v := item.Time, value.ReadScaled(item.Value)
 		h.Times.End = max(h.Times.End, t)
-		if last := *tail; last != 0 {
-			l := h.lines.at(last)
-			integer, ok := v.WithDecimals(l.places)
-			if ok && t > l.time() && l.tailLen()+1 < foldLength(item.Number) && l.push(t, integer) {
-				continue
-			}
+		if *tail != 0 && h.lines.extend(*tail, t, v, foldLength(item.Number)) {
+			continue
 		}
 		h.Times.Start = min(h.Times.Start, t)
 		if err := h.addToTail(item.Number, tail, t, v, scratch); err != nil {
@@ -109,7 +113,7 @@ func (h *Head) addToTail(number uint64, tail *uint32, t int64, v value.Scaled, s
 		}
 	}
 	h.lines.add(tail, t, v)
-	if h.lines.at(*tail).tailLen() < foldLength(number) {
+	if isHalf(*tail) || h.lines.at(*tail).tailLen() < foldLength(number) {
 		return nil
 	}
 	return h.foldTail(number, tail, scratch)
@@ -150,13 +154,9 @@ func (h *Head) AddRun(number uint64, samples chunk.Samples, encoded []byte, scra
 func (h *Head) Push(items, rest []command.Item) []command.Item {
 	for i := range items {
 		item := &items[i]
-		if last := h.tails.get(item.Number); last != 0 {
-			l, v := h.lines.at(last), value.ReadScaled(item.Value)
-			if item.Time > l.time() && l.tailLen()+1 < foldLength(item.Number) && l.extend(item.Time, v) {
-				continue
-			}
+		if tail := h.tails.get(item.Number); tail == 0 || !h.lines.extend(tail, item.Time, value.ReadScaled(item.Value), foldLength(item.Number)) {
+			rest = append(rest, *item)
 		}
-		rest = append(rest, *item)
 	}
 	return rest
 }

@@ -29,6 +29,10 @@ func keyOf(number uint64) uint64 { return number/bucketRefs + 1 }
 
 func (x *index) bytes() int64 { return int64(len(x.buckets)) * int64(unsafe.Sizeof(bucket{})) }
 
+// bucketsFor returns how many buckets an index needs if so many are in use, and indexBytes their size.
+func bucketsFor(used int) int   { return used*4/3 + 1 }
+func indexBytes(used int) int64 { return int64(bucketsFor(used)) * int64(unsafe.Sizeof(bucket{})) }
+
 // home keeps consecutive keys side by side, where they do not collide. There must be buckets.
 func (x *index) home(key uint64) *bucket { return &x.buckets[uint32(key)%uint32(len(x.buckets))] }
 
@@ -68,7 +72,7 @@ func (x *index) place(number uint64) *uint32 {
 
 // reserve makes room for so many more buckets.
 func (x *index) reserve(more int) {
-	needed := (x.used+more)*4/3 + 1
+	needed := bucketsFor(x.used + more)
 	if needed <= len(x.buckets) {
 		return
 	}

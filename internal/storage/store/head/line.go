@@ -22,10 +22,15 @@ type line struct {
 	previous uint32 // the line with the samples before these
 	integer  int64  // the newest value
 	step     int32
-	widths   widths
-	places   value.Places
-	cells    uint8
-	before   uint8 // the samples in previous lines
+	shape
+	before uint8 // the samples in previous lines
+}
+
+// A shape says how to read a line's cells.
+type shape struct {
+	widths widths
+	places value.Places
+	cells  uint8
 }
 
 const (
@@ -175,7 +180,7 @@ func (l *line) pack(times, integers []int64, places value.Places) bool {
 
 // start makes l the line of one sample.
 func (l *line) start(t int64, v value.Scaled) {
-	*l = line{integer: v.Integer, places: v.Places}
+	*l = line{integer: v.Integer, shape: shape{places: v.Places}}
 	l.setTime(t)
 }
 

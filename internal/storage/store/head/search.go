@@ -19,7 +19,7 @@ func (h *Head) foldedOf(number uint64) *folded {
 func (h *Head) newest(number uint64, tail uint32) int64 {
 	t := int64(math.MinInt64)
 	if tail != 0 {
-		if t = h.lines.at(tail).time(); !h.overtaken {
+		if t = h.lines.newest(tail); !h.overtaken {
 			return t
 		}
 	}
@@ -96,13 +96,15 @@ func (h *Head) warmTails(numbers []uint64, whole bool) {
 	for len(refs) > 0 {
 		refs = slices.DeleteFunc(refs, func(ref uint32) bool { return ref == 0 })
 		for i, ref := range refs {
-			starts[i] = vector.FirstByte(h.lines.at(ref))
+			starts[i] = vector.FirstByte(h.lines.at(placeOf(ref)))
 		}
 		if vector.Touch(starts[:len(refs)]); !whole {
 			return
 		}
 		for i, ref := range refs {
-			refs[i] = h.lines.at(ref).previous
+			if refs[i] = 0; !isHalf(ref) {
+				refs[i] = h.lines.at(ref).previous
+			}
 		}
 	}
 }
