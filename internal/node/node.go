@@ -103,6 +103,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	heap := fitRuntime(divide(cfg.Self))
 	defer runtime.KeepAlive(newBallast(cfg.Self))
+	if cfg.Self.Role == topology.Storage {
+		leavePageCache(ctx, cfg.Self.Memory)
+	}
 	var credentials *auth.Folder
 	if cfg.Credentials != "" {
 		var err error
