@@ -169,7 +169,7 @@ func (c *fileComparison) compareCase(open *verdict.Case, isSealed bool, segments
 	}
 	for _, f := range slices.Backward(segments) {
 		span := open.Span()
-		if !f.Times.Overlaps(span) {
+		if !f.Times.Overlaps(span) || c.sealed.index.awaitGaps(f) && f.IsInGap(open.Number, span) {
 			continue
 		}
 		if err := c.compareSegment(open, f); err != nil {

@@ -5,11 +5,16 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
@@ -231,11 +236,67 @@ func TestABacklogAfterAnOutageIsSavedWithoutReadsAndItsRepeatsAreStillFound(t *t
 	holds(t, s, m)
 }
 
+func TestAMissingMinuteNeedsNoReadThoughASealHasCutTheSeriesRaggedly(t *testing.T) {
+	t.Parallel()
+	const meters = 600
+	s, m := newStore(t, Options{}), model{}
+	for _, at := range []int64{0, 2, 3, 4} {
+		saveMinute(t, s, m, 0, meters, epoch+at*minute)
+	}
+	saveMinute(t, s, m, 0, 1, epoch+7*minute)
+	flush(t, s)
+	saveMinute(t, s, m, 0, 100, epoch+minute)
+	late := []write{{numbered(300), evenly(epoch+minute, 1, 1, 1)}}
+	if v := must(judge(s, new(verdict.Pending), late, false, nil)); v.Deferred > 0 {
+		t.Error("the late sample needs a read")
+	}
+}
+
+// Time passes here only while the disk writes a segment, so each wait is a share of a seal.
+func TestABurstOfWritesNeverWaitsForMuchOfASeal(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const meters, request = 300_000, 2000
+		s := newStore(t, Options{Memory: 50 << 20, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".samples") {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return nil
+		}))})
+		saveMinute(t, s, model{}, 0, meters, epoch)
+		flush(t, s)
+		s.jobs.Hold(true)
+		random, durable := rand.New(rand.NewPCG(11, 12)), s.Durable()
+		var longest, all time.Duration
+		for at, seals := int64(1), 0; seals < 2; at++ {
+			for first := 0; first < meters; first += request {
+				items := make([]write, request)
+				for i := range items {
+					items[i] = write{numbered(first + i), evenly(epoch+at*minute, 1, 1, random.NormFloat64())}
+				}
+				began := time.Now()
+				must(put(s, items...))
+				longest, all = max(longest, time.Since(began)), all+time.Since(began)
+				if s.Durable() != durable {
+					seals, durable = seals+1, s.Durable()
+				}
+			}
+		}
+		if t.Logf("the longest wait is %v, of %v in two seals", longest, all); all == 0 || longest > all/16 {
+			t.Error("that is more than an eighth of a seal")
+		}
+	})
+}
+
 // TestDensityCatchesMutants shows that the tests above need each rule of the parallel work.
 func TestDensityCatchesMutants(t *testing.T) {
 	const backlog, seal, gaps = "TestABacklogThatWorkersApplyGivesTheSameStore", "TestASealOnSeveralCoresWritesTheSameFiles",
 		"TestABacklogAfterAnOutageIsSavedWithoutReadsAndItsRepeatsAreStillFound"
+	const burst, ragged = "TestABurstOfWritesNeverWaitsForMuchOfASeal", "TestAMissingMinuteNeedsNoReadThoughASealHasCutTheSeriesRaggedly"
 	requireCaught(t, map[string][]string{
+		"a seal opens all room at once":           {burst, "memory.go", "0) * 3 / 4", "0) * 0"},
+		"a ragged end hides a gap":                {ragged, "segment/gaps.go", "< inner+raggedMillis", "< inner"},
 		"workers leave the memtable's end behind": {backlog, "replay.go", "max(samples.Times.End, p.newest)", "min(samples.Times.End, p.newest)"},
 		"workers misnumber new series":            {backlog, "replay.go", "next+uint64(len(w.commands.Keys))", "next"},
 		"a seal drops what its workers leave":     {seal, "output/parallel.go", "for i := b.encoded; i < len(b.rows)", "for i := b.encoded + 1; i < len(b.rows)"},

@@ -40,7 +40,7 @@ func (m *memory) indexBytes(v *version.View) int64 {
 // a seal. The difference is the slack for the next memtable during the seal. It is three tenths if that holds
 // a sample of every series, so that no write waits for the seal. Otherwise fewer seals are worth more.
 func (m *memory) limits(v *version.View) (freeze, wait int64) {
-	const firstSampleBytes = 72 // a line, and its place in the index
+	const firstSampleBytes = 40 // half a line, and its place in the index
 	room, series := m.room(v), int64(0)
 	for each := range v.Memtables {
 		series = max(series, each.SeriesWithSamples.Load())
@@ -57,11 +57,11 @@ func (m *memory) room(v *version.View) int64 {
 	return room - max(v.Deletions.Bytes-budget.FreeTombstoneBytes, 0)
 }
 
-// allowance returns what the memtables may hold during a seal. Half of the slack is open at once, and the other room that
-// was free when the seal began opens up as the seal advances. So a burst of writes is slowed evenly, and never stopped until the seal ends.
+// allowance returns what the memtables may hold during a seal. A quarter of the room that was free when the seal began
+// is open at once, and the rest opens up as the seal advances. So a burst of writes is slowed evenly, and never stopped until the seal ends.
 func (m *memory) allowance(v *version.View, seal compact.Progress) int64 {
-	freeze, wait := m.limits(v)
-	heldBack := max(wait-seal.BytesAtStart-(wait-freeze)/2, 0)
+	_, wait := m.limits(v)
+	heldBack := max(wait-seal.BytesAtStart, 0) * 3 / 4
 	return wait - int64(float64(heldBack)*(1-seal.Done))
 }
 
@@ -69,13 +69,14 @@ func (m *memory) allowance(v *version.View, seal compact.Progress) int64 {
 func (m *memory) admits(v *version.View, seal compact.Progress) bool {
 	// The last memtable that may be frozen takes its new series at the pace of the seal too.
 	mayAddSeries := v.MaySealMore() || float64(v.Active.Series.Len()) <= float64(m.budget.FreshSeries())*(1+7*seal.Done)/8 || seal.Done == 1
-	return mayAddSeries && v.MemtableBytes() <= m.allowance(v, seal)
+	// Writes would stop after each step by which the memtable grows, if its spare bytes counted.
+	return mayAddSeries && v.MemtableBytes()-v.Active.SpareBytes.Load() <= m.allowance(v, seal)
 }
 
-// isSpare reports whether the memtables have taken less than half of the slack.
+// isSpare reports whether the memtables have taken less than a third of the slack.
 func (m *memory) isSpare(v *version.View) bool {
 	freeze, wait := m.limits(v)
-	return v.MemtableBytes() < (freeze+wait)/2
+	return v.MemtableBytes() < freeze+(wait-freeze)/3
 }
 
 // isFull reports whether the active memtable has to be frozen for its size, even after leasing what it may.

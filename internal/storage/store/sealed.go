@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
@@ -22,6 +23,8 @@ type sealedIndex struct {
 	isBuilding atomic.Bool
 	// unbuiltBytes is set aside for the locator or the gaps that it makes.
 	unbuiltBytes atomic.Int64
+	// gapSearch is that pass, if it is one for gaps.
+	gapSearch atomic.Pointer[gapSearch]
 }
 
 // mayHold is false only if f has no sample of a series in span. It needs x.mu.
@@ -155,8 +158,35 @@ func (s *Store) locateSegment(_ *version.View, f *version.SegmentFile, onProgres
 	})
 }
 
+// A gapSearch is a pass over a segment for its gaps.
+type gapSearch struct {
+	segment *version.Handle
+	began   time.Time
+	done    chan struct{}
+}
+
+// awaitGaps waits a little if another comparison has lately begun to search f for its gaps, and reports whether that has ended.
+// The search is about to make most reads of f needless. If it takes long, as in a large segment, late writes go on without it.
+func (x *sealedIndex) awaitGaps(f *version.SegmentFile) (hasEnded bool) {
+	const perRead, inAll = 50 * time.Millisecond, 2 * time.Second
+	search := x.gapSearch.Load()
+	if search == nil || search.segment != f.Handle || time.Since(search.began) > inAll {
+		return false
+	}
+	select {
+	case <-search.done:
+		return true
+	case <-time.After(perRead):
+		return false
+	}
+}
+
 func (s *Store) findGaps(f *version.SegmentFile, onProgress func()) error {
 	return s.buildIfRoom(f, f.GapsBytes(), func() error {
+		search := &gapSearch{f.Handle, time.Now(), make(chan struct{})}
+		s.sealed.gapSearch.Store(search)
+		defer close(search.done)
+		defer s.sealed.gapSearch.Store(nil)
 		gaps, err := f.Open().Gaps(onProgress)
 		f.Gaps.Store(gaps)
 		return err

@@ -60,6 +60,7 @@ func (s *Store) newWriter() (*writer, error) {
 
 func (w *writer) close() {
 	w.active.Bytes.Store(w.active.Samples.Bytes() + w.active.Series.Bytes() + w.active.StubBytes)
+	w.active.SpareBytes.Store(w.active.Samples.SpareBytes())
 	w.active.SeriesWithSamples.Store(int64(w.active.Samples.Len()))
 	w.view.Release()
 	writerScratches.Put(w.writerScratch)

@@ -13,14 +13,20 @@ type sealProgress struct {
 }
 
 const (
-	// Writing a new series' key counts as so many series.
-	keyWeight = 3
+	// Writing a new series' key counts as so many series, and so does all of its indexing at the end of the table.
+	keyWeight, indexWeight = 4, 2
 	// progressStep series take some milliseconds. After each step, the calls that wait for the seal look again.
 	progressStep = 8 << 10
 )
 
 func (q *Scheduler) beginProgress(total int) *sealProgress {
-	p := &sealProgress{jobs: q, total: int64(total), bytesAtStart: q.versions.Current().MemtableBytes()}
+	v := q.versions.Current()
+	p := &sealProgress{jobs: q, total: int64(total)}
+	for _, f := range v.Frozen {
+		p.bytesAtStart += f.Bytes.Load()
+	}
+	// The active memtable may have had its first write by now, or not.
+	p.bytesAtStart += max(v.Active.Bytes.Load(), v.Frozen[len(v.Frozen)-1].Samples.SuccessorBytes())
 	q.progress.Store(p)
 	return p
 }
@@ -45,7 +51,7 @@ func (p *sealProgress) counter() func(series int) {
 type Progress struct {
 	// Done is from 0 to 1. It is 1 if no seal runs.
 	Done float64
-	// BytesAtStart is what all memtables held when the seal began.
+	// BytesAtStart is what all memtables held when the seal began, with the index that the active one takes at its first write.
 	BytesAtStart int64
 }
 

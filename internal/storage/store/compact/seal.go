@@ -52,7 +52,7 @@ func (q *Scheduler) seal(c *version.Contents, batch []*version.Frozen) error {
 			tombstones = append(tombstones, f.Tombstone)
 		}
 	}
-	progress := q.beginProgress(series + keyWeight*newSeries)
+	progress := q.beginProgress(series + (keyWeight+indexWeight)*newSeries)
 	defer q.progress.Store(nil)
 	last := batch[len(batch)-1]
 	q.leisureEnds.Store(new(time.Now().Add(leisureOf(last))))
@@ -63,6 +63,7 @@ func (q *Scheduler) seal(c *version.Contents, batch []*version.Frozen) error {
 	}
 	deletions := version.NewTombstoneSet(tombstones)
 	readers := make([]*read.Reader, 1+q.sealWorkers(series))
+	pace.cores = max(len(readers)-1, 1)
 	for i := range readers {
 		readers[i] = read.New(nil, deletions.Pick(func(t *version.Tombstone) bool { return t.Index <= deleted }), 0)
 		for _, f := range batch {
@@ -82,13 +83,17 @@ func (q *Scheduler) seal(c *version.Contents, batch []*version.Frozen) error {
 	// A burst of new series waits for this, so the two kinds of file are written side by side.
 	writing.Go(func() {
 		rows, note := read.RowsOf(q.versions, read.TableCursors(nil, fresh, version.AllNumbers, nil)), progress.counter()
-		keys, keysErr = output.WriteTable(q.versions, func(add func(table.Row) error) error {
+		keys, keysErr = output.WriteTableWithProgress(q.versions, func(add func(table.Row) error) error {
 			return rows(func(row table.Row) error {
 				note(keyWeight)
 				return add(row)
 			})
-		})
+		}, func() { note(indexWeight / table.IndexPasses) })
 	})
+	// The next seal could report no progress while it sorted its keys, and writes would stop for that long.
+	if waiting := q.versions.Current().Frozen; len(waiting) > len(batch) {
+		writing.Go(waiting[len(batch)].Series.Sort)
+	}
 	segments, err := output.WriteSegments(q.versions, sealCuts(&days), func(w *output.SegmentWriter) error {
 		if w.Pause, w.OnSeries = pace.rest, progress.counter(); len(readers) > 1 {
 			return w.CopyMemtables(c.Tables, fresh, readers)
@@ -127,8 +132,8 @@ func sealCuts(days *version.DayCounts) (cuts []int64) {
 	return slices.Compact(cuts)
 }
 
-// seriesPerWorker take a core about two seconds to seal.
-const seriesPerWorker, maxSealWorkers = 1 << 20, 8
+// seriesPerWorker take a core about a quarter of a second to seal.
+const seriesPerWorker, maxSealWorkers = 1 << 17, 8
 
 // sealWorkers returns how many goroutines should encode so many series, or 0 if the seal's own is enough.
 func (q *Scheduler) sealWorkers(series int) int {

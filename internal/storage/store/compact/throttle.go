@@ -13,6 +13,8 @@ type Throttle struct {
 	kind Kind
 	// borrowed is how much more than Store.JobRoom it may take.
 	borrowed int64
+	// cores is how many the job keeps busy. It rests that much longer.
+	cores int
 
 	resumed time.Time
 	applied uint64 // by then
@@ -32,7 +34,7 @@ const (
 
 // NewThrottle returns the throttle for a job that begins now.
 func (q *Scheduler) NewThrottle(kind Kind) *Throttle {
-	t := &Throttle{jobs: q, kind: kind, resumed: time.Now(), applied: q.host.Applied()}
+	t := &Throttle{jobs: q, kind: kind, cores: 1, resumed: time.Now(), applied: q.host.Applied()}
 	// On a disk that is as good as full, a purge may be all that can make room, and it may wait for a mend.
 	if (kind == Purge || kind == Mend) && q.versions.JobRoom() < q.versions.Budget.DiskMargin() {
 		t.borrow()
@@ -85,7 +87,7 @@ func (t *Throttle) rest() error {
 		turns = restForWrite
 	}
 	select {
-	case <-time.After(time.Duration(turns) * min(worked, 10*Turn)):
+	case <-time.After(time.Duration(turns*int64(t.cores)) * min(worked, 10*Turn)):
 	case <-hurry:
 	case <-s.versions.Life.Done():
 	}

@@ -17,7 +17,12 @@ import (
 )
 
 // WriteTable writes a table of some series, or none if there are none. After a failure it leaves no file.
-func WriteTable(s *version.Set, rows read.RowSource) (_ []*version.TableFile, err error) {
+func WriteTable(s *version.Set, rows read.RowSource) ([]*version.TableFile, error) {
+	return WriteTableWithProgress(s, rows, nil)
+}
+
+// WriteTableWithProgress is WriteTable with a table.Writer.OnIndexed.
+func WriteTableWithProgress(s *version.Set, rows read.RowSource, onIndexed func()) (_ []*version.TableFile, err error) {
 	var (
 		f   version.TableFile
 		out *tree.Output
@@ -30,6 +35,7 @@ func WriteTable(s *version.Set, rows read.RowSource) (_ []*version.TableFile, er
 				return err
 			}
 			w = table.NewWriter(out, s.Reserve.Outputs(), s.FilePath(f.Number, ""), s.Hasher, s.Budget.Job())
+			w.OnIndexed = onIndexed
 		}
 		return w.Add(row.Key, row.Number)
 	})

@@ -19,9 +19,9 @@ import (
 
 const (
 	// A batch ends at so many series, or bytes of keys. Its worker stops at batchChunkBytes, and the writer does the rest.
-	batchSeries, batchKeyBytes, batchChunkBytes = 1024, 256 << 10, 256 << 10
+	batchSeries, batchKeyBytes, batchChunkBytes = 256, 32 << 10, 64 << 10
 	// WorkerBytes is about what each worker of CopyMemtables holds, with the two batches that are under way for it.
-	WorkerBytes = 2 << 20
+	WorkerBytes = 512 << 10
 )
 
 // A batch is some consecutive series, and the fragments of the first few.

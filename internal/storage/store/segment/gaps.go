@@ -26,6 +26,9 @@ type gap struct{ before, after uint16 }
 const (
 	unitMillis = 2000
 	dayUnits   = chunk.Window / unitMillis
+	// A seal cuts each series at another time, so most are silent for a while at both ends of a segment.
+	// Samples that are missing in between are more likely to come late, unless the silence is longer by raggedMillis.
+	raggedMillis = 5 * 60_000
 	// gapsReadAhead lets the kernel read the chunks in order.
 	gapsReadAhead = 256 << 10
 )
@@ -65,38 +68,58 @@ type gapFinder struct {
 	decoder chunk.Decoder
 	err     error
 
-	// These are of the current series. The times around its longest gap are those of samples, or lie just outside the segment's.
-	number        uint64
-	last          int64
-	before, after int64
+	// These are of the current series.
+	number      uint64
+	first, last int64
+	longest     piece.Range // from one sample to the next
+	shortest    int64       // such time
 }
 
 func (r *gapFinder) addRow(p *page, at place) {
 	if r.err != nil {
 		return
 	}
+	row := p.summary(at)
 	if number := p.number(at); number != r.number {
 		r.endSeries()
-		r.number, r.last, r.before, r.after = number, r.file.Times.Start-1, 0, 0
+		r.number, r.first, r.last, r.longest, r.shortest = number, row.MinTime, row.MinTime, piece.Range{}, chunk.Window
 	}
 	if r.buffer, r.err = r.chunks.Read(p.chunk(at), r.buffer); r.err != nil {
 		return
 	}
-	samples, err := r.decoder.Decode(r.buffer)
+	times, err := r.decoder.Times(r.buffer, row.Count)
 	if err != nil || r.number-r.file.FirstNumber >= uint64(len(r.gaps.bySeries)) {
 		r.err = disk.Corrupt(r.file.Disk.Path, "malformed chunk or page")
 		return
 	}
-	for _, t := range samples.Times {
+	for _, t := range times {
 		r.addTime(t)
 	}
 }
 
 func (r *gapFinder) addTime(t int64) {
-	if t-r.last > r.after-r.before {
-		r.before, r.after = r.last, t
+	if t > r.last {
+		r.longest, r.shortest = longer(r.longest, piece.Range{Start: r.last, End: t}), min(r.shortest, t-r.last)
 	}
 	r.last = t
+}
+
+func longer(a, b piece.Range) piece.Range {
+	if b.End-b.Start > a.End-a.Start {
+		return b
+	}
+	return a
+}
+
+// choose returns the times around the current series' gap. They are those of samples, or lie just outside the segment's.
+func (r *gapFinder) choose() piece.Range {
+	times := r.file.Times
+	edge := longer(piece.Range{Start: times.Start - 1, End: r.first}, piece.Range{Start: r.last, End: times.End + 1})
+	inner := r.longest.End - r.longest.Start
+	if lacksASample := inner > r.shortest*3/2; lacksASample && edge.End-edge.Start < inner+raggedMillis {
+		return r.longest
+	}
+	return longer(r.longest, edge)
 }
 
 // endSeries rounds the gap inwards. Where it reaches an end of the segment, it goes on to midnight.
@@ -104,12 +127,11 @@ func (r *gapFinder) endSeries() {
 	if r.number == 0 {
 		return
 	}
-	times, its := r.file.Times, &r.gaps.bySeries[r.number-r.file.FirstNumber]
-	r.addTime(times.End + 1)
-	if r.before >= times.Start {
-		its.before = uint16((r.before-r.gaps.midnight)/unitMillis + 1)
+	times, around, its := r.file.Times, r.choose(), &r.gaps.bySeries[r.number-r.file.FirstNumber]
+	if around.Start >= times.Start {
+		its.before = uint16((around.Start-r.gaps.midnight)/unitMillis + 1)
 	}
-	if r.after <= times.End {
-		its.after = uint16(dayUnits - (r.after-r.gaps.midnight)/unitMillis)
+	if around.End <= times.End {
+		its.after = uint16(dayUnits - (around.End-r.gaps.midnight)/unitMillis)
 	}
 }

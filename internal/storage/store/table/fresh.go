@@ -113,6 +113,9 @@ func (f *Fresh) Cursor(selection *Selection) Cursor {
 	return c
 }
 
+// Sort does the sorting that the next Cursor would.
+func (f *Fresh) Sort() { f.Cursor(nil) }
+
 // extendOrder returns the order of all keys, given that of the first ones.
 func extendOrder(old []uint32, keys []series.Key) []uint32 {
 	compare := func(a, b uint32) int { return bytes.Compare(keys[a], keys[b]) }

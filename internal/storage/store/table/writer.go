@@ -14,8 +14,14 @@ import (
 // ScratchSuffix ends the names of the files that a Writer sorts in. A crash may leave them behind.
 const ScratchSuffix = ".scratch"
 
+// IndexPasses is how often Finish goes through all series: by their IDs, and by their numbers.
+const IndexPasses = 2
+
 // A Writer writes a new table file.
 type Writer struct {
+	// OnIndexed, if set, is called IndexPasses times for each series while Finish runs.
+	OnIndexed func()
+
 	out    *tree.Output
 	hasher series.Hasher
 	memory int64
@@ -66,6 +72,7 @@ func (w *Writer) Finish() (info Info, err error) {
 		key, value = appendID(key[:0], id), binary.AppendUvarint(value[:0], r[2])
 		ids.Add(key, value)
 		filter.add(id)
+		w.noteIndexed()
 	})
 	if err != nil {
 		return Info{}, err
@@ -76,6 +83,7 @@ func (w *Writer) Finish() (info Info, err error) {
 	err = w.numbers.drain(func(r record) {
 		key, value = be.AppendUint64(key[:0], r[0]), binary.AppendUvarint(value[:0], r[1])
 		numbers.Add(key, value)
+		w.noteIndexed()
 	})
 	if err != nil {
 		return Info{}, err
@@ -83,6 +91,12 @@ func (w *Writer) Finish() (info Info, err error) {
 	w.info.Numbers = numbers.Finish()
 	w.info.Extent, err = w.out.Finish()
 	return w.info, err
+}
+
+func (w *Writer) noteIndexed() {
+	if w.OnIndexed != nil {
+		w.OnIndexed()
+	}
 }
 
 // Close removes the writer's scratch files. It is needed after Finish too.

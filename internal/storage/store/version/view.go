@@ -35,6 +35,8 @@ type Memtable struct {
 	Series *table.Fresh
 	// These follow each command, and are read without the lock.
 	Bytes, SeriesWithSamples atomic.Int64
+	// SpareBytes is the part of Bytes that is still empty.
+	SpareBytes atomic.Int64
 
 	Mu      sync.RWMutex
 	Samples *head.Head
