@@ -163,24 +163,25 @@ func TestAHeadHoldsWhatAMapDoes(t *testing.T) {
 	}
 }
 
-// addMinutes gives each of count series a reading in some minutes, and returns the bytes that its lines then take for each.
-func addMinutes(t *testing.T, h *Head, count int, minutes ...int64) int64 {
+// addMinutes gives each of many series a reading in some minutes, and returns the bytes that its lines then take for each.
+func addMinutes(t *testing.T, h *Head, minutes ...int64) int64 {
 	t.Helper()
+	const count = 1000
 	var scratch Scratch
 	for _, at := range minutes {
 		for number := range uint64(count) {
 			check(t, h.Add(1+number, midnight+at*minute, value.Append(nil, float64(at*at%50)), &scratch))
 		}
 	}
-	return int64(h.lines.last) * lineBytes / int64(count)
+	return int64(h.lines.last) * lineBytes / count
 }
 
 func TestTheFirstSamplesTakeHalfALineWhichLaterLinesReuse(t *testing.T) {
 	h := New(0)
-	if bytes := addMinutes(t, h, 1000, 0, 1, 2, 3, 5, 4, 6, 7); bytes != lineBytes/2 {
+	if bytes := addMinutes(t, h, 0, 1, 2, 3, 5, 4, 6, 7); bytes != lineBytes/2 {
 		t.Errorf("8 samples take %d bytes", bytes)
 	}
-	if bytes := addMinutes(t, h, 1000, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19); bytes != lineBytes {
+	if bytes := addMinutes(t, h, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19); bytes != lineBytes {
 		t.Errorf("20 samples take %d bytes", bytes)
 	}
 }
@@ -189,9 +190,9 @@ func TestABacklogFromBeforeATailTakesOneLine(t *testing.T) {
 	for _, backlog := range [][]int64{{1}, {1, 2, 3, 4, 5, 6}, {6, 5, 4, 3, 2, 1}} {
 		h := New(0)
 		for at := range int64(30) {
-			addMinutes(t, h, 1000, 100+at)
+			addMinutes(t, h, 100+at)
 		}
-		if bytes := addMinutes(t, h, 1000, backlog...); bytes != 2*lineBytes {
+		if bytes := addMinutes(t, h, backlog...); bytes != 2*lineBytes {
 			t.Errorf("with the minutes %v, a series takes %d bytes", backlog, bytes)
 		}
 	}
