@@ -70,7 +70,7 @@ func (w *weigher) add(run chunk.Samples) error {
 			return err
 		}
 		if times[i] >= w.start {
-			i += w.addWithinStep(times[i:], values[i:])
+			i += w.addSteady(times[i:], values[i:])
 		}
 		w.newestTime, w.newestValue = times[i], values[i]
 		i++
@@ -78,24 +78,51 @@ func (w *weigher) add(run chunk.Samples) error {
 	return nil
 }
 
-// addWithinStep adds the first samples, as long as each holds until the next, within the step. It returns their number.
-func (w *weigher) addWithinStep(times []int64, values []float64) int {
-	sum, lost, end, lookback := w.sum, w.lost, w.end, w.Lookback
-	at, nexts, n := times[0], times[1:], 0
+// addSteady is a faster holdNewest for the usual samples, which are numbers, and hold until the next, in the same step or
+// the one after. It adds the first samples as far as they are such, and returns their number.
+func (w *weigher) addSteady(times []int64, values []float64) int {
+	var out []float64 // has the steps that it may finish: the next must be a whole step, in the same column
+	if i := w.step - w.column.first; w.Grid.AreEven() && i >= 0 && i < len(w.column.values) {
+		out = w.column.values[i:max(min(len(w.column.values), w.Grid.Steps-2-w.column.first), i)]
+	}
+	sum, lost, end, step, lookback := w.sum, w.lost, w.end, w.Grid.Step, w.Lookback
+	at, nexts, n, finished := times[0], times[1:], 0, 0
+	since := at - w.millis // as if the step's time so far had no gap
 	values = values[:len(nexts)]
-	for ; n < len(nexts); n++ {
-		next, v := nexts[n], values[n]
-		if next > end || next-at > lookback || math.IsNaN(v) {
+	for n < len(nexts) {
+		for ; n < len(nexts) && nexts[n] < end && nexts[n]-at <= lookback && !math.IsNaN(values[n]); n++ {
+			var dropped float64
+			sum, dropped = loops.TwoSum(sum, weighted(values[n], nexts[n]-at))
+			lost, at = lost+dropped, nexts[n]
+		}
+		if n == len(nexts) || finished == len(out) {
 			break
 		}
-		var dropped float64
-		sum, dropped = loops.TwoSum(sum, weighted(v, next-at))
-		lost, at = lost+dropped, next
+		next, v := nexts[n], values[n]
+		whole, dropped := loops.TwoSum(sum, weighted(v, end-at))
+		if next-at > lookback || next >= end+step || at >= end || !loops.IsFinite(whole) {
+			break
+		}
+		out[finished] = finiteMean(whole+(lost+dropped), end-since, v)
+		sum, lost, at, since, end = weighted(v, next-end), 0, next, end, end+step
+		n, finished = n+1, finished+1
 	}
 	if n > 0 {
-		w.sum, w.lost, w.millis, w.last = sum, lost, w.millis+at-times[0], values[n-1]
+		w.sum, w.lost, w.millis, w.last = sum, lost, at-since, values[n-1]
+	}
+	if finished > 0 {
+		w.step, w.start, w.end = w.step+finished, end-step, end
 	}
 	return n
+}
+
+// finiteMean divides a sum of weighted values. A mean that differs from the last value only by rounding becomes
+// that value, so that a steady 230.4 does not turn into 230.40000000000003.
+func finiteMean(sum float64, millis int64, last float64) float64 {
+	if mean := sum / (float64(millis) * weightScale); math.Abs(mean-last) > 0x1p-51*math.Abs(mean) {
+		return mean
+	}
+	return last
 }
 
 // weighted rounds its product, which the compiler could otherwise fuse with a sum on some processors.
@@ -139,14 +166,11 @@ func (w *weigher) finishStep() error {
 			return err
 		}
 	}
-	mean := (w.sum + w.lost) / (float64(w.millis) * weightScale)
-	switch {
-	case math.IsInf(w.sum, 0):
-		mean = w.sum
-	case math.IsNaN(mean):
+	mean := w.sum // which may be infinite
+	if loops.IsFinite(w.sum) {
+		mean = finiteMean(w.sum+w.lost, w.millis, w.last)
+	} else if math.IsNaN(w.sum) {
 		mean = math.NaN() // the bits of a computed NaN differ between processors
-	case math.Abs(mean-w.last) <= 0x1p-51*math.Abs(mean):
-		mean = w.last // they differ only by rounding, and a steady 230.4 must not become 230.40000000000003
 	}
 	w.column.values[w.step-w.column.first] = mean
 	w.sum, w.lost, w.millis = 0, 0, 0

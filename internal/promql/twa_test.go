@@ -24,15 +24,16 @@ func TestTheTimeWeightedMeanOfKnownSamples(t *testing.T) {
 		lookback int64
 		want     map[int64]float64 // by the hour
 	}{
-		"a short surge":      {[]int64{-30, 20, 21}, []float64{100, 700, 100}, 50, map[int64]float64{0: 110, 1: 100}},
-		"a marker ends it":   {[]int64{-10, 10, 20, 50}, []float64{100, 400, staleMarker, 100}, 30, map[int64]float64{0: 200, 1: 100}},
-		"silent windows":     {[]int64{-1}, []float64{230.4}, 122, map[int64]float64{0: 230.4, 1: 230.4, 2: 230.4}},
-		"just too old":       {[]int64{-5, 115}, []float64{1, 2}, 5, map[int64]float64{1: 2}},
-		"only a marker":      {[]int64{10}, []float64{staleMarker}, 5, map[int64]float64{}},
-		"the range cuts it":  {[]int64{150, 170, 185}, []float64{3, 6, 1000}, 60, map[int64]float64{2: 4}},
-		"the largest values": {[]int64{0, 30}, []float64{math.MaxFloat64, math.MaxFloat64}, 30, map[int64]float64{0: math.MaxFloat64}},
-		"infinity":           {[]int64{0, 1, 60}, []float64{math.Inf(-1), 1, 2}, 5, map[int64]float64{0: math.Inf(-1), 1: 2}},
-		"NaN":                {[]int64{0, 1, 60}, []float64{math.NaN(), 1, 2}, 5, map[int64]float64{0: math.NaN(), 1: 2}},
+		"a short surge":        {[]int64{-30, 20, 21}, []float64{100, 700, 100}, 50, map[int64]float64{0: 110, 1: 100}},
+		"a marker ends it":     {[]int64{-10, 10, 20, 50}, []float64{100, 400, staleMarker, 100}, 30, map[int64]float64{0: 200, 1: 100}},
+		"silent windows":       {[]int64{-1}, []float64{230.4}, 122, map[int64]float64{0: 230.4, 1: 230.4, 2: 230.4}},
+		"just too old":         {[]int64{-5, 115}, []float64{1, 2}, 5, map[int64]float64{1: 2}},
+		"only a marker":        {[]int64{10}, []float64{staleMarker}, 5, map[int64]float64{}},
+		"the range cuts it":    {[]int64{150, 170, 185}, []float64{3, 6, 1000}, 60, map[int64]float64{2: 4}},
+		"the largest values":   {[]int64{0, 30}, []float64{math.MaxFloat64, math.MaxFloat64}, 30, map[int64]float64{0: math.MaxFloat64}},
+		"infinity":             {[]int64{0, 1, 60}, []float64{math.Inf(-1), 1, 2}, 5, map[int64]float64{0: math.Inf(-1), 1: 2}},
+		"infinity on a border": {[]int64{0, 30, 60, 90}, []float64{1, math.Inf(1), 2, 2}, 30, map[int64]float64{0: math.Inf(1), 1: 2}},
+		"NaN":                  {[]int64{0, 1, 60}, []float64{math.NaN(), 1, 2}, 5, map[int64]float64{0: math.NaN(), 1: 2}},
 	} {
 		samples := chunk.Samples{Values: test.values}
 		for _, m := range test.minutes {
@@ -90,7 +91,8 @@ func TestCalendarStepsAndMeansAgreeWithADirectCount(t *testing.T) {
 		case 2:
 			days, req.Step = 7, 7*calendar.Day
 		default:
-			hours, req.Step = 100, 100*time.Hour.Milliseconds()
+			hours = []int{100, 30, 7}[random.IntN(3)] // the last gives several columns
+			req.Step = int64(hours) * time.Hour.Milliseconds()
 		}
 		border := func(i int) int64 {
 			return time.Date(2023, time.Month(1+i*months), 1+i*days, 0, 0, 0, 0, location).UnixMilli() + int64(i*hours)*time.Hour.Milliseconds()
@@ -104,6 +106,9 @@ func TestCalendarStepsAndMeansAgreeWithADirectCount(t *testing.T) {
 				}
 				// Bursts, long silences, and samples on and just before the borders.
 				next := []int64{at + 1 + random.Int64N(600_000), at + 1 + random.Int64N(3*calendar.Day), border(step) - random.Int64N(2)}
+				if i == 0 && hours != 0 { // about one sample for each step
+					next[1] = at + 1 + random.Int64N(2*req.Step)
+				}
 				if at = next[random.IntN(2+random.IntN(2))]; random.IntN(60) == 0 {
 					at += random.Int64N(200 * calendar.Day)
 				}
