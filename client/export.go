@@ -28,6 +28,7 @@ type Query struct {
 	// what PromQL gives there, or, with Agg (min, max, avg, sum, count or last),
 	// that function of the samples up to the next point. The Agg twa is the
 	// time-weighted mean, in which a sample holds until the next, for up to Lookback.
+	// That includes time that has not come, so for the mean so far, set End to the present.
 	Step time.Duration
 	Agg  string
 	// Months, in place of Step, makes each step of Agg so many months of Zone's calendar: 1, or 12 for years.

@@ -17,6 +17,7 @@ type derivedFlags struct {
 	table, seriesOut string
 	keep             string
 	lake             lake.Lake
+	period           string // as in lake.Night
 }
 
 func (f *derivedFlags) register(flags *pflag.FlagSet) {
@@ -60,6 +61,9 @@ func (c *exportCommand) prepareDerived(given func(flag string) bool) error {
 		}
 	}
 	f.seriesOut = strings.ReplaceAll(f.seriesOut, partPlaceholder, strconv.Itoa(c.part))
+	if unit != dayUnit {
+		f.period = unit.name
+	}
 	f.lake.Link.Patience = c.servers.config.RetryFor
 	c.job.Derived, c.job.Layout.Micros = f.of(c.day), f.table != ""
 	return nil
@@ -79,5 +83,5 @@ func (c *exportCommand) checkOwnList() error {
 }
 
 func (f *derivedFlags) of(day string) export.Derived {
-	return export.Derived{Table: f.table, SeriesOut: fillDate(f.seriesOut, day), Date: day, Lake: &f.lake}
+	return export.Derived{Table: f.table, SeriesOut: fillDate(f.seriesOut, day), Date: day, Period: f.period, Lake: &f.lake}
 }

@@ -55,6 +55,9 @@ func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.Q
 	if req.Lookback, err = parseMillis("lookback", f.lookback); err != nil {
 		return req, err
 	}
+	if req.Agg == stream.TimeWeighted && f.times.endsWithPresentPeriod() { // or the last samples would hold in time that has not come
+		req.End = max(req.Start, min(req.End, now.UnixMilli()))
+	}
 	hasDays := false
 	if req.PromQL != "" {
 		if hasDays, err = promql.UsesZone(req); err != nil {

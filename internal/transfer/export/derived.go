@@ -17,9 +17,9 @@ import (
 type Derived struct {
 	// Table and SeriesOut are local paths, or s3://BUCKET/PREFIX. Either may be empty.
 	Table, SeriesOut string
-	// Date is the job's day, if it has one.
-	Date string
-	Lake *lake.Lake
+	// Date and Period are those of a lake.Night, if the job has a day, a month or a year.
+	Date, Period string
+	Lake         *lake.Lake
 }
 
 func (d Derived) isWanted() bool { return d.Table != "" || d.SeriesOut != "" }
@@ -69,7 +69,7 @@ func overlap(a, b string) bool {
 
 func (j Job) night() lake.Night {
 	return lake.Night{
-		Out: j.Out, Date: j.Derived.Date, Table: j.Derived.Table, SeriesOut: j.Derived.SeriesOut,
+		Out: j.Out, Date: j.Derived.Date, Period: j.Derived.Period, Table: j.Derived.Table, SeriesOut: j.Derived.SeriesOut,
 		Asked:     &files.Manifest{Query: describe(j.Query), DateZone: j.DateZone, LabelColumns: j.LabelColumns},
 		IfChanged: j.IfChanged, Overwrite: j.Overwrite, MayEmpty: !j.Minimum.IsZero(), Notify: j.Notify, IsFresh: j.isFresh,
 	}

@@ -127,7 +127,7 @@ func (a *attempt) commit(ctx context.Context, manifest iceberg.Manifest) error {
 	if a.replaced != nil {
 		manifest, dropped = manifest.Replacing(a.replaced.Manifest, a.base.nights[a.night.Date])
 	}
-	first := a.newMetadata(a.source.Manifest)
+	first := a.newMetadata(a.source.Manifest, a.night.Period)
 	content, err := manifest.Encode(first, date, a.rows.times(a.source.Manifest))
 	if err != nil {
 		return err

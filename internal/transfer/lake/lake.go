@@ -32,6 +32,8 @@ type Lake struct {
 type Night struct {
 	// Out is the export's folder, and Date its day, as in 2027-01-03. Only tables need a Date.
 	Out, Date string
+	// Period is "month" or "year" if the export covers the one that begins with Date, and otherwise empty.
+	Period string
 	// Asked describes the export that the job makes: its query, its zone and its label columns.
 	Asked *files.Manifest
 	// Table and SeriesOut may be empty. With both, SeriesOut is a table too.

@@ -12,7 +12,6 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/iceberg"
-	"kestrelgrid.example/sluice/internal/model/calendar"
 )
 
 // NightColumn has each row's Night.Date, and partitions a table.
@@ -64,7 +63,7 @@ func (t *table) checkTakes(v *version, night Night) error {
 		return fault.New(fault.BadRequest, "the table %v has the columns %s, and this export would give it %s; "+
 			"give the same --label-columns, or begin a new table", t.at, strings.Join(has, ","), strings.Join(wanted, ","))
 	}
-	if was, now := cmp.Or(v.Properties[periodProperty], "day"), periodOf(night.Asked.Query); was != now {
+	if was, now := cmp.Or(v.Properties[periodProperty], "day"), cmp.Or(night.Period, "day"); was != now {
 		return fault.New(fault.BadRequest, "the table %v has a partition for each %s, whose rows an export of a %s would overlap; "+
 			"use --%[2]s, or begin a new table", t.at, was, now)
 	}
@@ -74,19 +73,8 @@ func (t *table) checkTakes(v *version, night Night) error {
 // periodProperty is set on a table whose partitions are months or years. Night.Date is then the first day of each.
 const periodProperty = "sluice.period"
 
-// periodOf names the range of an export that goes into a table.
-func periodOf(q files.Query) string {
-	switch days := (q.End - q.Start) / calendar.Day; {
-	case days > 31:
-		return "year"
-	case days > 2:
-		return "month"
-	}
-	return "day"
-}
-
 // newMetadata describes the table before its first snapshot.
-func (t *table) newMetadata(export *files.Manifest) iceberg.Metadata {
+func (t *table) newMetadata(export *files.Manifest, period string) iceberg.Metadata {
 	m := iceberg.NewMetadata(t.at.String(), fields(t.rows.columns(export.LabelColumns)), NightColumn)
 	m.Properties = map[string]string{
 		keepProperty: strconv.FormatInt(DefaultKeep.Milliseconds(), 10),
@@ -95,7 +83,7 @@ func (t *table) newMetadata(export *files.Manifest) iceberg.Metadata {
 		// Iceberg's vectorized reader for Spark lacks the delta and split encodings.
 		"read.parquet.vectorization.enabled": "false",
 	}
-	if period := periodOf(export.Query); period != "day" {
+	if period != "" {
 		m.Properties[periodProperty] = period
 	}
 	return m

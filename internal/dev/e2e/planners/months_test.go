@@ -150,3 +150,19 @@ func TestThePlannersRecipeReadsARegister(t *testing.T) {
 		t.Errorf("the recipe gives\n%s", out)
 	}
 }
+
+func TestTheMeanSoFarCountsNoTimeThatHasNotCome(t *testing.T) {
+	t.Parallel()
+	c, now, table := up(t, 1), time.Now(), filepath.Join(t.TempDir(), "table")
+	times := []int64{now.AddDate(0, 0, -400).UnixMilli(), now.Add(-time.Second).UnixMilli()}
+	check(t, connect(t, c).Write(t.Context(), client.Series{Labels: map[string]string{"__name__": "amps"}, Timestamps: times, Values: []float64{100, 1000}}))
+	flags := []string{"--match", "amps", "--step", "1d", "--agg", "twa", "--lookback", "2y"}
+	for _, period := range []string{"--day=today", "--month=this", "--year=this"} {
+		if out := c.Sluice("export", append(flags, period)...).Succeeded().Stdout; strings.Contains(out, ",1000]") || strings.Contains(out, "[1000]") {
+			t.Errorf("%s has a day with only the last sample: %s", period, out)
+		}
+	}
+	c.Sluice("export", append(flags, "--all-time", "--format", "none")...).Exited(0, "time that has not come")
+	// However little of the year has passed, its table takes the year before.
+	c.Sluice("export", append(flags, "--year=this", "--last=2", "--table", table, "--out", table+"-{year}")...).Succeeded()
+}
