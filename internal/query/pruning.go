@@ -20,11 +20,19 @@ func (e *Engine) newPruner() *prune.Pruner {
 	})
 }
 
+// MayPrune reports whether a request has so many shards that a round, which asks all, can save most of its cost.
+// No filter has the generated series.
+func MayPrune(t *topology.Topology, req stream.Request) bool {
+	return t.Synthetic.Series == 0 && len(ShardsOf(t, req)) > max(directShards, t.Shards/2)
+}
+
+// IsPruned reports whether the replicas' filters have narrowed the query to a few shards.
+func (r *Result) IsPruned() bool { return r.req.isPruned && len(r.req.Shards) <= directShards }
+
 // prune returns the shards that a client's query must read, and whether the replicas' filters have chosen those.
 func (e *Engine) prune(ctx context.Context, t *topology.Topology, req stream.Query, who Client) (_ []int, isPruned bool) {
 	switch {
-	case len(req.Shards) <= directShards, len(req.Shards) <= t.Shards/2: // a round, which asks all, would save too little
-	case t.Synthetic.Series > 0: // no filter has those
+	case !MayPrune(t, req.Request):
 	case who.Task: // all tasks of a job would ask the same
 	case req.Tally != nil: // each shard has a record in it
 	case req.NeverExpired, who.Plan != nil && who.Continues && req.Cutoff == nil: // a round tells nothing of former cutoffs

@@ -50,6 +50,9 @@ type answer struct {
 	count     int
 	truncated bool
 
+	// sending is called before each write to the client.
+	sending func()
+
 	// These are set by recall.
 	recalled respond.Body
 	keep     func(respond.Body)
@@ -103,7 +106,8 @@ func (a *answer) begin(req stream.Query, plan *promql.Plan) {
 	}
 }
 
-func (a *answer) copy(result *results.Result) error {
+func (a *answer) copy(result results.Source) error {
+	a.sending = result.Sending
 	for record, err := range result.Records() {
 		if err == nil && record.Kind() == stream.Piece {
 			err = a.add(record)
@@ -232,6 +236,7 @@ func (a *answer) flushIfFull() error {
 	if len(a.text) < a.held {
 		return nil
 	}
+	a.sending()
 	_, err := a.out.Write(a.text)
 	a.text = a.text[:0]
 	return clientGone(err)

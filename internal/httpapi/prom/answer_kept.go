@@ -20,7 +20,7 @@ type answerID struct {
 }
 
 // recall reports whether finish can send a body that was made before. Otherwise finish may keep this one.
-func (a *answer) recall(result *results.Result, kept *keptAnswers) (found bool) {
+func (a *answer) recall(result results.Source, kept *keptAnswers) (found bool) {
 	id, isRemembered := result.ID()
 	if !isRemembered || len(a.overrides.All().Shards) > 0 {
 		return false

@@ -47,7 +47,7 @@ func Register(mux *route.Mux, cfg Config) {
 
 type server struct {
 	open       backend.Opener
-	results    *results.Cache
+	results    *results.Batcher
 	answers    *keptAnswers
 	delete     func(context.Context, wire.Deletion) error
 	withTicket ticket.Runner
@@ -62,8 +62,9 @@ type server struct {
 func newServer(cfg Config, open backend.Opener) *server {
 	return &server{
 		open: open, topology: cfg.Topology, ledger: cfg.Ledger, outcomes: cfg.Outcomes, log: cfg.Log,
-		queryLog: newQueryLog(cfg.Log, cfg.Metrics), results: results.New(open, cfg.Topology, cfg.Ledger, cfg.Metrics),
-		answers: cache.New[answerID, respond.Body](cfg.Ledger, keptAnswersShare), cancelled: cfg.Cancelled,
+		queryLog: newQueryLog(cfg.Log, cfg.Metrics),
+		results:  results.NewBatcher(results.New(open, cfg.Topology, cfg.Ledger, cfg.Metrics), cfg.Metrics),
+		answers:  cache.New[answerID, respond.Body](cfg.Ledger, keptAnswersShare), cancelled: cfg.Cancelled,
 	}
 }
 

@@ -72,6 +72,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	}
 	who := query.Client{Address: r.RemoteAddr, Purpose: "query", Overhead: answer.bytes() + form.Bytes(), Plan: plan, IsImpatient: true}
 	who.Overrides = &answer.overrides
+	isNow := !answer.isRange && form.Get("time") == ""
 	return s.withoutMissing(ctx, &answer.coverage, answer.out, req, func(req stream.Query) (err error) {
 		if answer.plan != nil { // a plan is for one run
 			if who.Plan, err = form.Plan(&req); err != nil {
@@ -79,7 +80,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 			}
 		}
 		answer.begin(req, who.Plan)
-		source, err := s.results.Open(ctx, req, who, form.Plan)
+		source, err := s.results.Open(ctx, req, who, form.Plan, isNow)
 		if err != nil {
 			return err
 		}

@@ -43,7 +43,7 @@ func TestARunawayQueryIsEndedLoggedAndCounted(t *testing.T) {
 					return nil, context.Cause(ctx)
 				}
 			}
-			f.results = results.New(f.open, f.topology, f.ledger, nil)
+			f.results = results.NewBatcher(results.New(f.open, f.topology, f.ledger, nil), nil)
 			began, response := time.Now(), httptest.NewRecorder()
 			f.mux.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/api/v1/query?query=sum(kw)&timeout="+c.timeout, nil))
 			if took := time.Since(began); took != c.takes || response.Code != c.status {

@@ -1,4 +1,5 @@
-// Package results remembers the results of long PromQL queries.
+// Package results spares the cluster PromQL work that it has done already. It computes identical queries that wait
+// together only once (share.go), and remembers the results of costly ones.
 //
 // A result is kept with a record of its input, which two replicas of each shard gave before it was computed. It is
 // used again only if they give the same once more, after the new query has begun. So it is as fresh
@@ -9,6 +10,8 @@
 //	first time     [ computed, and kept ............... | computed ]
 //	an hour later      [ remembered ................... | computed ... ]
 //	                                                 midnight UTC
+//
+// A shorter range is remembered up to the last few minutes in the same way (recent.go).
 package results
 
 import (
@@ -32,14 +35,18 @@ import (
 // All results take at most one part in cacheShare of the ledger, and each one part in resultShare.
 const cacheShare, resultShare = 16, 64
 
+// historiesShare is the part of the ledger for what the cache has learned of queries.
+const historiesShare = 256
+
 // A Cache holds one query server's results. It is safe for concurrent use.
 type Cache struct {
-	open     backend.Opener
-	topology *topology.Holder
-	ledger   *flow.Ledger
-	entries  *cache.Cache[key, *entry]
-	serials  atomic.Uint64
-	lookups  *prometheus.CounterVec
+	engine    backend.Opener
+	topology  *topology.Holder
+	ledger    *flow.Ledger
+	entries   *cache.Cache[key, *entry]
+	histories *cache.Cache[key, history]
+	serials   atomic.Uint64
+	lookups   *prometheus.CounterVec
 }
 
 // An entry is a result. It never changes.
@@ -52,13 +59,17 @@ type entry struct {
 	sparse  time.Duration // as in promql.Plan.SparseInterval
 }
 
+// covers reports whether a range that begins at a time can take its first steps from e.
+func (e *entry) covers(first int64) bool { return e.first <= first && first <= e.last }
+
 // New returns a cache of what open computes.
 func New(open backend.Opener, t *topology.Holder, ledger *flow.Ledger, metrics prometheus.Registerer) *Cache {
 	return &Cache{
-		open: open, topology: t, ledger: ledger, entries: cache.New[key, *entry](ledger, cacheShare),
+		engine: open, topology: t, ledger: ledger, entries: cache.New[key, *entry](ledger, cacheShare),
+		histories: cache.New[key, history](ledger, historiesShare),
 		lookups: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "sluice_result_cache_lookups_total",
-			Help: "Long PromQL queries, by whether their result was remembered (hit), had changed (stale), or was new (miss).",
+			Help: "Costly PromQL queries, by whether their result was remembered (hit), had changed (stale), or was new (miss).",
 		}, []string{"outcome"}),
 	}
 }
@@ -67,8 +78,16 @@ func New(open backend.Opener, t *topology.Holder, ledger *flow.Ledger, metrics p
 type Compiler func(*stream.Query) (*promql.Plan, error)
 
 // Open starts a query of Prometheus's API, whose plan is who.Plan. The caller closes the result.
-func (c *Cache) Open(ctx context.Context, req stream.Query, who query.Client, compile Compiler) (*Result, error) {
-	r := &Result{cache: c, ctx: ctx, question: question{req, who, compile}}
+func (c *Cache) Open(ctx context.Context, req stream.Query, who query.Client, compile Compiler) (Source, error) {
+	r, err := c.open(ctx, question{req, who, compile})
+	if err != nil {
+		return nil, err // and not a Source that holds nil
+	}
+	return r, nil
+}
+
+func (c *Cache) open(ctx context.Context, q question) (*Result, error) {
+	r, req := &Result{cache: c, ctx: ctx, question: q, onSending: func() {}}, q.req
 	var err error
 	if req.Shards == nil && !req.AllowUnconfirmed { // only a result that is sure to be whole is remembered
 		err = r.lookUp()

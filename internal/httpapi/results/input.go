@@ -46,7 +46,7 @@ func (c *Cache) inputOf(ctx context.Context, reads []stream.Request, isTallied b
 		if read.Start = max(read.Start, in.cutoff); read.Start > read.End {
 			continue
 		}
-		in.tallies[i], err = c.open.Tally(ctx, read, who)
+		in.tallies[i], err = c.engine.Tally(ctx, read, who)
 		switch cutoff, isExpired := read.PastCutoff(err); {
 		case isExpired:
 			in, i = input{isTallied: isTallied, cutoff: cutoff}, -1 // all selectors count from the same time
@@ -57,7 +57,7 @@ func (c *Cache) inputOf(ctx context.Context, reads []stream.Request, isTallied b
 		}
 	}
 	for _, read := range reads {
-		if err := c.open.CheckCutoff(ctx, c.topology.Snapshot(), read, in.cutoff, who); err != nil {
+		if err := c.engine.CheckCutoff(ctx, c.topology.Snapshot(), read, in.cutoff, who); err != nil {
 			return in, err
 		}
 	}

@@ -53,6 +53,14 @@ type cluster struct {
 	before, after func()
 	failsMidway   bool
 	computedFrom  int64 // by the last computation
+	// afterCheck, if set, happens once, after the next version has been taken.
+	afterCheck func()
+	// A version tells times of versionUnit apart.
+	versionUnit int64
+	// A computation takes cost, and each of the checks of a version checkCost.
+	cost, checkCost time.Duration
+	checks          int
+	isPruned        bool
 }
 
 func (c *cluster) pieces(req stream.Query) (list recordList) {
@@ -79,6 +87,7 @@ func (c *cluster) open(ctx context.Context, req stream.Query, who query.Client) 
 	case who.Plan != nil:
 		happen(&c.before)
 		c.computedFrom = req.Start
+		time.Sleep(c.cost)
 		raw := func(req stream.Request) stream.Source { return new(c.pieces(stream.Query{Request: req})) }
 		return &frames{Source: who.Plan.OpenAlone(ctx, req.Request, raw), cluster: c}, nil
 	case req.Tally == nil: // all shards have the same cutoff
@@ -86,7 +95,12 @@ func (c *cluster) open(ctx context.Context, req stream.Query, who query.Client) 
 	case req.Start < c.cutoff:
 		return nil, fault.Expired(c.cutoff)
 	case req.Version:
-		isElsewhere := func(t int64) bool { return t < chunk.WindowStart(req.Start) || chunk.WindowStart(t) > req.End }
+		isElsewhere := func(t int64) bool {
+			return t/c.versionUnit < req.Start/c.versionUnit || t/c.versionUnit > req.End/c.versionUnit
+		}
+		c.checks++
+		time.Sleep(c.checkCost)
+		defer happen(&c.afterCheck)
 		version := stream.Version{ID: 1 + uint64(len(slices.DeleteFunc(slices.Clone(c.changed), isElsewhere)))}
 		return &frames{Source: &recordList{stream.AppendTallied(nil, 0, stream.ShardTally{Version: version})}}, nil
 	}
@@ -126,6 +140,7 @@ type frames struct {
 	sent    int
 }
 
+func (f *frames) IsPruned() bool           { return f.cluster != nil && f.cluster.isPruned }
 func (f *frames) ID() string               { return "" }
 func (f *frames) Context() context.Context { return context.Background() }
 func (f *frames) Done(frame *flow.Buffer)  { clear(frame.Bytes) }
@@ -237,7 +252,7 @@ const modelQueries = 150
 func compile(req *stream.Query) (*promql.Plan, error) { return promql.Compile(*req) }
 
 func newCluster(r *rand.Rand) (*cluster, *Cache) {
-	c := &cluster{Rand: r, series: map[string]map[int64]float64{}, cutoff: series.MinTime, last: map[string]stream.Tally{}}
+	c := &cluster{Rand: r, series: map[string]map[int64]float64{}, cutoff: series.MinTime, last: map[string]stream.Tally{}, versionUnit: day}
 	for i := range 6 {
 		labels := map[string]string{"__name__": "ab"[i%2:][:1], "x": fmt.Sprint(i / 4), "y": fmt.Sprint(i / 2)}
 		c.series[string(must(series.KeyFromMap(labels)))] = map[int64]float64{}
@@ -271,12 +286,7 @@ func runModel(t *testing.T, r *rand.Rand, expression string) *Cache {
 		}
 
 		// The query sees what happens before its computation only if it computes those steps.
-		right := func() string {
-			plan := must(promql.Compile(req))
-			raw := func(req stream.Request) stream.Source { return new(c.pieces(stream.Query{Request: req})) }
-			return must(describe(backend.Records(t.Context(), &frames{Source: plan.OpenAlone(t.Context(), req.Request, raw)}), plan))
-		}
-		want, isRaced := right(), c.before != nil
+		want, isRaced := c.right(t.Context(), req), c.before != nil
 		who := query.Client{Plan: must(promql.Compile(req))}
 		result := must(cache.Open(t.Context(), req, who, compile))
 		got, err := describe(result.Records(), who.Plan)
@@ -301,8 +311,9 @@ func TestASlidingDashboardComputesOnlyToday(t *testing.T) {
 		for i := range 30 {
 			now := time.Now().UnixMilli()
 			req := stream.Query{PromQL: "sum(max_over_time(a[1h]))", Step: hour, Request: stream.Request{Start: now - 7*day, End: now}}
-			result := must(cache.Open(t.Context(), req, query.Client{Plan: must(compile(&req))}, compile))
-			must(describe(result.Records(), result.who.Plan))
+			who := query.Client{Plan: must(compile(&req))}
+			result := must(cache.Open(t.Context(), req, who, compile))
+			must(describe(result.Records(), who.Plan))
 			want := chunk.WindowStart(now)
 			if result.Close(); i%24 == 0 { // the first of a day
 				want = req.Start

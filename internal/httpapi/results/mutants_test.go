@@ -21,10 +21,10 @@ func TestModelCatchesMutants(t *testing.T) {
 		"a new result has its old one's ID": {"result.go", "serials.Add(1)", "serials.Add(0)"},
 		"half a result is kept":             {"result.go", "!r.isWhole ||", ""},
 		"warnings are forgotten":            {"result.go", "len(plan.Notes()) > d.notes", "false"},
-		"earlier steps count as known":      {"result.go", "known.first <= settled.first &&", ""},
+		"earlier steps count as known":      {"cache.go", "e.first <= first &&", ""},
 		"computed steps come first":         {"result.go", "record.Key()) <= 0", "record.Key()) < 0"},
 		"today's steps are replayed":        {"replay.go", "&& s.MaxTime <= r.wanted.last", ""},
-		"every range may slide":             {"question.go", "|| knowsItsRange.MatchString(req.PromQL)", ""},
+		"every range may slide":             {"question.go", "&& !knowsItsRange.MatchString(q.req.PromQL)", ""},
 		"steps need not line up":            {"question.go", "s.first % req.Step", "0"},
 		"the look-back does not count":      {"question.go", "req.Lookback", "0"},
 	} {
@@ -35,6 +35,31 @@ func TestModelCatchesMutants(t *testing.T) {
 			}
 			t.Parallel()
 			t.Logf("%.200s", planted.Failures(t, "TestModelOfTheCache", "WRONG ANSWER", "-failfast")[0])
+		})
+	}
+}
+
+func TestSharingCatchesMutants(t *testing.T) {
+	const recent, viewers = "TestModelOfRecentSteps", "TestViewersShareComputationsThatBeginAfterTheyAsk"
+	// Each is a test, a file, and pairs of its text and what replaces it.
+	for name, m := range map[string][]string{
+		"recent steps are never stale": {recent, "recent.go", "now != known.input", "now.cutoff != known.input.cutoff"},
+		"a moved entry takes its input last": {recent, "recent.go", "	if mustMove {\n", "	now, _, err := r.inputOf(known.steps, false)\n	if mustMove {\n",
+			"	now, _, err := r.inputOf(known.steps, false)\n	switch", "	switch"},
+		"results are remembered across scopes": {"TestAResultIsRememberedOnlyForItsScope", "question.go", "q.who.Scope.String()", `""`},
+		"results are shared across scopes":     {viewers, "share.go", "who.Scope.String()", `""`},
+		"a query joins a batch that has begun": {viewers, "share.go", "	default:\n", "	default:\n		b.next[id] = next\n",
+			"	b.mu.Unlock()\n	b.passTurn(id)", "	b.next[id] = nil\n	b.mu.Unlock()\n	b.passTurn(id)"},
+		"a batch takes its first member's time": {viewers, "share.go", " || q.req.Start >= next.latest.req.Start", ""},
+		"a batch loses its warnings":            {viewers, "share.go", "r.who.Plan.TakeNotesOf(r.plan)", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			planted := mutant.New(t, m[1], m[2:]...)
+			if !*mutants {
+				t.Skip("it applies; -mutants runs it")
+			}
+			t.Parallel()
+			t.Logf("%.200s", planted.Failures(t, m[0], "WRONG ANSWER", "-failfast")[0])
 		})
 	}
 }

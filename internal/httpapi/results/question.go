@@ -32,12 +32,14 @@ type steps struct{ first, last int64 }
 
 // A key is the same for the questions that can use one another's results.
 type key struct {
-	query, zone    string
-	step, lookback int64
+	query, zone, scope string
+	step, lookback     int64
 	// A range that may slide has its first step modulo the step here, and the day of its last settled one.
 	steps
 	// firstDay keeps apart a range that begins much later, in which a series may have another pace, and so other warnings.
 	firstDay int64
+	// span is the length of a recent range, and otherwise 0.
+	span int64
 }
 
 // knowsItsRange finds whatever makes a step's value depend on the query's other steps, and some harmless words too.
@@ -46,25 +48,50 @@ var knowsItsRange = regexp.MustCompile(`(?i)@|\b(start|end|range|step)\b`)
 // settled returns the steps that read nothing of today, if they are worth remembering.
 func (q question) settled() (_ key, _ steps, isWorthIt bool) {
 	req, reads := q.req, q.who.Plan.Reads(q.req)
-	today, oldest, newest := chunk.WindowStart(time.Now().UnixMilli()), series.MaxTime, series.MinTime
-	for _, read := range reads {
-		oldest, newest = min(oldest, read.Start), max(newest, read.End)
-	}
+	today := chunk.WindowStart(time.Now().UnixMilli())
+	oldest, newest := timesOf(reads)
 	if min(newest, today)-oldest < minSpan || len(reads) > maxSelectors {
 		return key{}, steps{}, false
 	}
 	s := steps{req.Start, req.End}
-	k := key{strings.Clone(req.PromQL), strings.Clone(req.Zone), req.Step, req.Lookback, s, chunk.WindowStart(s.first)} // or it would keep their whole form
-	if req.Step == 0 || q.who.Plan.Zone != nil || knowsItsRange.MatchString(req.PromQL) {
-		return k, s, newest < today
+	if !q.maySlide() {
+		return q.key(s), s, newest < today
 	}
-	s.last -= (s.last - s.first) % req.Step
-	if newest >= today {
-		s.last -= ((newest-today)/req.Step + 1) * req.Step
+	s = q.stepsBefore(today)
+	return q.key(steps{s.first % req.Step, chunk.WindowStart(s.last - req.Step + 1)}), s, s.first <= s.last
+}
+
+// key clones its texts, or it would keep their whole form.
+func (q question) key(s steps) key {
+	req := q.req
+	return key{
+		query: strings.Clone(req.PromQL), zone: strings.Clone(req.Zone), scope: q.who.Scope.String(),
+		step: req.Step, lookback: req.Lookback, steps: s, firstDay: chunk.WindowStart(req.Start),
 	}
-	k.steps = steps{s.first % req.Step, chunk.WindowStart(s.last)}
-	s.last += req.Step - 1
-	return k, s, s.first <= s.last
+}
+
+// maySlide reports whether each step's value is the same in any range that has the step.
+func (q question) maySlide() bool {
+	return q.req.Step > 0 && q.who.Plan.Zone == nil && !knowsItsRange.MatchString(q.req.PromQL)
+}
+
+// stepsBefore returns the steps of a range that may slide which read nothing from some time on.
+func (q question) stepsBefore(unsettled int64) steps {
+	step, s := q.req.Step, steps{q.req.Start, q.req.End}
+	s.last -= (s.last - s.first) % step
+	if _, newest := timesOf(q.who.Plan.Reads(q.req)); newest >= unsettled {
+		s.last -= ((newest-unsettled)/step + 1) * step
+	}
+	s.last += step - 1
+	return s
+}
+
+func timesOf(reads []stream.Request) (oldest, newest int64) {
+	oldest, newest = series.MaxTime, series.MinTime
+	for _, read := range reads {
+		oldest, newest = min(oldest, read.Start), max(newest, read.End)
+	}
+	return oldest, newest
 }
 
 // wantedOf returns the times of the points that the question takes from a result.

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
+	"kestrelgrid.example/sluice/internal/query"
 )
 
 // A Result is the remembered steps of a query, if there are any, and the rest as it is computed.
@@ -17,13 +19,15 @@ type Result struct {
 	cache *Cache
 	ctx   context.Context
 
-	// At most one of these is set.
-	replay *replay
-	draft  *draft
+	replay    *replay
+	draft     *draft
+	probation *probation
 
-	rest     backend.Source // nil if all steps are remembered
-	restPlan *promql.Plan
-	isWhole  bool // the draft has all records
+	rest      backend.Source // nil if all steps are remembered
+	restPlan  *promql.Plan
+	began     time.Time // computing the rest
+	isWhole   bool      // all records have been yielded
+	onSending func()
 }
 
 // lookUp sets r.replay if the cache has a result that still holds, or else r.draft if it wants this one.
@@ -31,11 +35,15 @@ func (r *Result) lookUp() error {
 	c := r.cache
 	key, settled, isWorthIt := r.settled()
 	if !isWorthIt {
+		return r.lookUpRecent()
+	}
+	if _, isKnown := c.histories.Get(key); !isKnown && query.MayPrune(c.topology.Snapshot(), r.req.Request) {
+		r.probation = &probation{key: key}
 		return nil
 	}
 	outcome, hasChanged := "miss", false
 	defer func() { c.lookups.WithLabelValues(outcome).Inc() }()
-	if known, found := c.entries.Get(key); found && known.first <= settled.first && settled.first <= known.last {
+	if known, found := c.entries.Get(key); found && known.covers(settled.first) {
 		now, _, err := r.inputOf(known.steps, known.input.isTallied)
 		if err != nil {
 			return err
@@ -45,10 +53,16 @@ func (r *Result) lookUp() error {
 			return nil
 		}
 	}
-	before, reads, err := r.inputOf(settled, hasChanged)
+	return r.beginDraft(key, settled, hasChanged)
+}
+
+// beginDraft takes the input of some steps, before they are computed.
+func (r *Result) beginDraft(key key, settled steps, isTallied bool) error {
+	began := time.Now()
+	before, reads, err := r.inputOf(settled, isTallied)
 	if err == nil {
-		r.draft = &draft{key: key, entry: entry{steps: settled, input: before}, reads: reads, memory: c.ledger.Empty(flow.Elastic)}
-		r.draft.notes = len(r.who.Plan.Notes())
+		r.draft = &draft{key: key, entry: entry{steps: settled, input: before}, reads: reads, memory: r.cache.ledger.Empty(flow.Elastic)}
+		r.draft.notes, r.draft.checkTime = len(r.who.Plan.Notes()), time.Since(began)
 	}
 	return err
 }
@@ -66,7 +80,7 @@ func (r *Result) inputOf(s steps, isTallied bool) (input, []stream.Request, erro
 func (r *Result) openRest() (err error) {
 	rest := r.question
 	switch {
-	case r.draft != nil:
+	case r.replay == nil && r.draft != nil:
 		rest.req.Cutoff = &r.draft.input.cutoff
 	case r.replay == nil:
 	case r.replay.wanted.last >= r.req.End:
@@ -77,8 +91,8 @@ func (r *Result) openRest() (err error) {
 		}
 		rest.req.Cutoff = &r.replay.input.cutoff
 	}
-	r.restPlan = rest.who.Plan
-	r.rest, err = r.cache.open(r.ctx, rest.req, rest.who)
+	r.restPlan, r.began = rest.who.Plan, time.Now()
+	r.rest, err = r.cache.engine(r.ctx, rest.req, rest.who)
 	return err
 }
 
@@ -88,7 +102,7 @@ type ID struct {
 	steps
 }
 
-// ID identifies the result, if all its steps are remembered.
+// ID implements Source.
 func (r *Result) ID() (_ ID, isRemembered bool) {
 	if r.rest != nil {
 		return ID{}, false
@@ -96,7 +110,10 @@ func (r *Result) ID() (_ ID, isRemembered bool) {
 	return ID{r.replay.serial, r.replay.wanted}, true
 }
 
-// Context ends when the query is cancelled.
+// Sending implements Source.
+func (r *Result) Sending() { r.onSending() }
+
+// Context implements Source.
 func (r *Result) Context() context.Context {
 	if r.rest == nil {
 		return r.ctx
@@ -104,16 +121,16 @@ func (r *Result) Context() context.Context {
 	return r.rest.Context()
 }
 
-// Records yields the result, as backend.Records does. After that the question's plan has all the notes.
-func (r *Result) Records() iter.Seq2[stream.Record, error] {
-	if r.replay == nil {
-		return r.computed
-	}
-	return r.joined
-}
+// Records implements Source.
+func (r *Result) Records() iter.Seq2[stream.Record, error] { return r.drafting }
 
-func (r *Result) computed(yield func(stream.Record, error) bool) {
-	for record, err := range backend.Records(r.ctx, r.rest) {
+// drafting yields the result, and adds it to the draft.
+func (r *Result) drafting(yield func(stream.Record, error) bool) {
+	records := r.joined
+	if r.replay == nil {
+		records = backend.Records(r.ctx, r.rest)
+	}
+	for record, err := range records {
 		if !yield(record, err) || err != nil {
 			return
 		}
@@ -127,7 +144,7 @@ func (r *Result) computed(yield func(stream.Record, error) bool) {
 // keep offers the draft to the cache.
 func (r *Result) keep() {
 	d, plan := r.draft, r.who.Plan
-	if d == nil || !r.isWhole || len(plan.Notes()) > d.notes { // a warning about the data would have to be repeated
+	if !r.isWhole || !r.judge() || d == nil || len(plan.Notes()) > d.notes { // a warning about the data would have to be repeated
 		return
 	}
 	if d.input.isTallied { // a loss takes samples away without an edit, so one that has come meanwhile must be noticed now
@@ -137,7 +154,7 @@ func (r *Result) keep() {
 	}
 	kept := d.entry
 	kept.sparse, kept.serial = plan.SparseInterval(), r.cache.serials.Add(1)
-	r.cache.entries.Put(d.key, &kept, int(kept.bytes)+len(d.key.query)+entryBytes)
+	r.cache.entries.Put(d.key, &kept, int(kept.bytes)+len(d.key.query)+len(d.key.scope)+entryBytes)
 }
 
 // joined puts each series' remembered steps before its computed ones.
@@ -176,4 +193,5 @@ func (r *Result) Close() {
 	}
 	r.keep()
 	r.dropDraft()
+	r.Sending()
 }

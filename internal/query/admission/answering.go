@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"hash/maphash"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +20,6 @@ const (
 	answerWait = 10 * time.Second
 	// A query stops counting after answerTime or answerBytes, since its reader may be what holds it up.
 	answerTime, answerBytes = 30 * time.Second, 1 << 20
-	// maxTrials is how many of those that wait are tried as small ones at once. The work on the others is lost.
-	maxTrials = 2
 )
 
 // awaitCores waits until the query may be among those that are being answered.
@@ -34,13 +31,18 @@ func (q *Queue) awaitCores(ctx context.Context, query Query) (ended bool, err er
 	shards := allShards * int64(len(query.Request.Shards)) / int64(query.ShardCount)
 	waiting, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
-	share, err := awaitOrRun(waiting, q.answering, shards, func(ctx context.Context) bool { return q.tryAsSmall(ctx, query) })
+	shape := shapeOf(query)
+	share, err := awaitOrRun(waiting, q.answering, shards, func(ctx context.Context) bool { return q.trials.try(ctx, query, shape) })
 	if err != nil {
 		return false, fault.New(fault.MemoryBudget,
 			"this server runs %d queries at once, and more are waiting; retry later, "+
 				"and see in `sluice status` whether they wait for a shard, or the cluster needs more machines", maxAnswering)
 	}
-	release := sync.OnceFunc(share.Release)
+	began := time.Now()
+	release := sync.OnceFunc(func() {
+		share.Release()
+		q.trials.note(shape, time.Since(began) < SmallTime)
+	})
 	query.Placed(&Place{queue: q, ctx: ctx, cancel: query.Cancel, release: release, timer: time.AfterFunc(answerTime, release)})
 	return share == nil, nil
 }
@@ -83,32 +85,3 @@ func (p *Place) StepAside() {
 	}
 	context.AfterFunc(p.ctx, func() { aside.Add(-1) })
 }
-
-// tryAsSmall reports whether a waiting query has ended in its trial. Dashboards repeat their queries, so
-// an expression has one trial at a time, and after a failure none for a while. That leaves the trials to the others.
-func (q *Queue) tryAsSmall(ctx context.Context, query Query) (ended bool) {
-	key := trialKey{maphash.String(trialSeed, query.PromQL), query.Request.End - query.Request.Start}
-	if _, isTaken := q.onTrial.LoadOrStore(key, nil); isTaken {
-		return false
-	}
-	var pause time.Duration
-	defer func() { time.AfterFunc(pause, func() { q.onTrial.Delete(key) }) }()
-	waiting, cancel := context.WithTimeout(ctx, SmallTime)
-	defer cancel()
-	if q.trials.Acquire(waiting, 1) != nil {
-		return false
-	}
-	defer q.trials.Release(1)
-	if ended = query.RunIfSmall(ctx); !ended && ctx.Err() == nil {
-		pause = answerWait
-	}
-	return ended
-}
-
-// A trialKey stands for an expression, and the length of its range.
-type trialKey struct {
-	expression uint64
-	span       int64
-}
-
-var trialSeed = maphash.MakeSeed()

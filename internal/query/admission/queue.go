@@ -45,8 +45,7 @@ type Queue struct {
 	selectors *flow.Ledger // a quota of the storage nodes' memory
 	answering *flow.Ledger // a quota of shards; see awaitCores
 	aside     atomic.Int64 // queries that have left it to wait for the archive
-	trials    *semaphore.Weighted
-	onTrial   sync.Map // a set of trialKey
+	trials    *trials
 	briefRuns *semaphore.Weighted
 	// A start wakes every node. Where one machine runs hundreds of them, many starts at once would keep
 	// writes and small queries from its cores for seconds. With a node to a machine, the slots never run out.
@@ -69,7 +68,7 @@ func NewQueue(ledger *flow.Ledger, nodes []*topology.Node, selectorBytes int64) 
 		selectors:         ledger.NewQuota(selectorBytes, "the storage nodes'"),
 		briefRuns:         semaphore.NewWeighted(max(2, ledger.Own(flow.Small)/bytesPerBriefRun)),
 		answering:         ledger.NewQuota(maxAnswering*allShards, "the cluster's"),
-		trials:            semaphore.NewWeighted(maxTrials),
+		trials:            newTrials(),
 		bulkStarts:        semaphore.NewWeighted(starts * allShards),
 		interactiveStarts: semaphore.NewWeighted(3 * starts * allShards),
 	}

@@ -2,12 +2,17 @@ package store
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/verdict"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 func TestAMarkHoldsUntilItsDaysChange(t *testing.T) {
@@ -48,6 +53,63 @@ func TestAMarkHoldsUntilItsDaysChange(t *testing.T) {
 	must(apply(s, deletion(s, "*", series.MinTime, series.MaxTime)))
 	if s.IsUnchangedSince(mark, 0, day) || !s.IsUnchangedSince(s.Mark(), 0, day) {
 		t.Error("a deletion of all time must end the marks before it, and no others")
+	}
+}
+
+func TestAVersionOfRecentMinutesHoldsUntilThoseChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const minutes = 20
+		s, random := newStore(t, Options{}), rand.New(rand.NewPCG(1, 2))
+		start := chunk.WindowStart(time.Now().UnixMilli()) - minutes/2*minuteMillis // so that they span midnight
+		versionOf := func(m int64) uint64 { return s.Version(start+m*minuteMillis, start+(m+1)*minuteMillis-1).ID }
+		for round := range int64(300) {
+			var before [minutes]uint64
+			for m := range int64(minutes) {
+				before[m] = versionOf(m)
+			}
+			// One command has two runs, or two single samples.
+			first, length, gap := random.Int64N(minutes-8), 1+random.IntN(2)*random.IntN(3), random.Int64N(6)
+			at := start + first*minuteMillis + round
+			items := slices.Concat(itemsOf(numbered(1), evenly(at+gap*minuteMillis, minuteMillis, length, 1)), itemsOf(numbered(2), evenly(at, minuteMillis, length, 1)))
+			must(put(s, items...))
+			for m := range int64(minutes) {
+				offset, isChanged := m-first, versionOf(m) != before[m]
+				isWritten := 0 <= offset && offset < int64(length) || gap <= offset && offset < gap+int64(length)
+				if isWritten && !isChanged || isChanged && (offset < 0 || offset >= gap+int64(length)) {
+					t.Fatalf("round %d has written from minute %d, and minute %d has changed: %v", round, first, m, isChanged)
+				}
+			}
+		}
+		mark := s.Mark()
+		time.Sleep(5 * 24 * time.Hour)
+		save(t, s, numbered(1), evenly(time.Now().UnixMilli(), 1, 1, 1))
+		save(t, s, numbered(1), evenly(start+999, 1, 1, 1))
+		if s.IsUnchangedSince(mark, start, start+999) || s.machine.changes.days[version.DayNumber(start)].minutes != nil {
+			t.Error("an old day keeps its minutes, or misses a change")
+		}
+	})
+}
+
+func TestABacklogChangesTheVersionsOfItsMinutes(t *testing.T) {
+	s, start := newStore(t, Options{}), chunk.WindowStart(time.Now().UnixMilli())
+	versions := func() (ids [4]uint64) {
+		for m := range int64(len(ids)) {
+			ids[m] = s.Version(start+m*minuteMillis, start+m*minuteMillis).ID
+		}
+		return ids
+	}
+	const count = 10_000
+	saveMinute(t, s, model{}, 0, count, start)
+	var items []write
+	for i := range count {
+		items = append(items, write{numbered(i), evenly(start+int64(1+i%2)*minuteMillis, 1, 1, float64(i)/7)})
+	}
+	before := versions()
+	if s.applyBacklog(t.Context(), s.Applied()+1, [][]byte{must(judge(s, new(verdict.Pending), items, false, toTheEnd())).Command(true)}, 2) != 1 {
+		t.Fatal("the command was not taken as a backlog")
+	}
+	if after := versions(); after[0] != before[0] || after[1] == before[1] || after[2] == before[2] || after[3] != before[3] {
+		t.Errorf("minutes 1 and 2 have changed the versions %x to %x", before, after)
 	}
 }
 

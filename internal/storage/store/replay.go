@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/budget"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/head"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
 // A replica that starts, or catches up, has a backlog of commands to apply. Nearly all their samples only extend the last
@@ -99,6 +100,7 @@ func (w *writer) addInParallel(run [][]byte, workers int) error {
 		p := idlePushers.Get().(*pusher)
 		defer p.recycle()
 		p.samples, p.day, p.share, p.shares, p.newest, pushers[i] = samples, day, uint64(i), uint64(workers), day, p
+		p.oldest = day + chunk.Window - 1
 		all.Go(func() error { return p.pushAll(commands) })
 	}
 	err := all.Wait() // a new series has no line, so the workers have left all its samples
@@ -111,7 +113,7 @@ func (w *writer) addInParallel(run [][]byte, workers int) error {
 		if p.pushed > 0 {
 			samples.Times.End = max(samples.Times.End, p.newest)
 			w.active.ReplayCost += int64(p.pushed)
-			w.count(day, p.pushed)
+			w.count(piece.Range{Start: p.oldest, End: p.newest}, p.pushed)
 		}
 		for items := range slices.Chunk(p.rest, head.WarmSeries) {
 			for w.warm(items); len(items) > 0 && err == nil; {
@@ -128,9 +130,9 @@ type pusher struct {
 	day           int64
 	share, shares uint64
 
-	pushed int
-	newest int64          // bounds the times of the pushed samples
-	rest   []command.Item // the other items of its share
+	pushed         int
+	oldest, newest int64          // bound the times of the pushed samples
+	rest           []command.Item // the other items of its share
 
 	commands   command.Reader
 	items, own [head.WarmSeries]command.Item
@@ -189,6 +191,7 @@ func (p *pusher) take(items []command.Item) error {
 			continue
 		}
 		p.own[p.owned], p.numbers[p.owned], p.newest = *item, item.Number, max(p.newest, item.Time)
+		p.oldest = min(p.oldest, item.Time)
 		if p.owned++; p.owned == len(p.own) {
 			p.pushOwn()
 		}

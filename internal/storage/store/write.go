@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/head"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
@@ -180,12 +181,13 @@ func (w *writer) addFirst(items []command.Item) (rest []command.Item, _ error) {
 	if items[0].Value == nil {
 		return items[1:], w.addRunItem(items[0].Number, items[0].Run)
 	}
-	day, n := chunk.WindowStart(items[0].Time), 1
+	day, n, times := chunk.WindowStart(items[0].Time), 1, piece.Range{Start: items[0].Time, End: items[0].Time}
 	for n < len(items) && items[n].Value != nil && uint64(items[n].Time-day) < uint64(chunk.Window) {
+		times.Start, times.End = min(times.Start, items[n].Time), max(times.End, items[n].Time)
 		n++
 	}
 	w.active.ReplayCost += int64(n)
-	w.count(day, n)
+	w.count(times, n)
 	for i := 0; w.replace && i < n; i++ {
 		w.edit.include(items[i].Number, items[i].Time, items[i].Time)
 	}
@@ -203,17 +205,19 @@ func (w *writer) addRunItem(number uint64, run batch.Run) error {
 
 // addRun adds samples that fit one chunk. encoded is that chunk, or nil.
 func (w *writer) addRun(number uint64, samples chunk.Samples, encoded []byte) error {
-	w.count(samples.Times[0], samples.Len())
+	w.count(piece.Range{Start: samples.Times[0], End: samples.Times[samples.Len()-1]}, samples.Len())
 	if w.replace {
 		w.edit.include(number, samples.Times[0], samples.Times[samples.Len()-1])
 	}
 	return w.active.Samples.AddRun(number, samples, encoded, &w.head)
 }
 
-func (w *writer) count(t int64, samples int) {
+// count notes so many samples, whose times lie within one day.
+func (w *writer) count(times piece.Range, samples int) {
+	t := times.Start
+	w.store.machine.changes.noteSamples(w.index, times)
 	w.active.Days.Add(t, int64(samples))
 	w.store.machine.recent.Add(t, int64(samples))
-	w.store.machine.changes.noteSample(w.index, t)
 	if w.replace {
 		w.active.Replacements.Add(w.index, t)
 	}

@@ -1,0 +1,271 @@
+package results
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"iter"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/token"
+	"kestrelgrid.example/sluice/internal/promql"
+	"kestrelgrid.example/sluice/internal/query"
+)
+
+// A Source is the result of one client's query.
+type Source interface {
+	// Records yields the result, as backend.Records does. After that the client's plan has all the notes.
+	Records() iter.Seq2[stream.Record, error]
+	// ID identifies the result, if all its steps are remembered.
+	ID() (_ ID, isRemembered bool)
+	// Context ends when the query is cancelled.
+	Context() context.Context
+	// Sending says that the client's link may hold up the reading from now on. It may be called again.
+	Sending()
+	Close()
+}
+
+// A Batcher computes identical queries that wait together only once. It is safe for concurrent use.
+//
+// A computation that has begun may have missed a write that was saved since. So a query never joins one. It waits for
+// that one to end, together with all identical queries that come meanwhile, and one computation then serves the batch:
+//
+//	asked      A    B   C  D       E
+//	computed   [ for A ...... ][ for B, C and D ][ for E ...... ]
+//
+// However many viewers there are, each waits for two computations at most, and the cluster runs one at a time.
+//
+// A query that is alone streams its result as usual, and holds the next batch up only until it begins to send. So nobody
+// waits for a slow client. A batch's result is held in memory. If it outgrows its share, each query runs by itself.
+type Batcher struct {
+	cache  *Cache
+	shared prometheus.Counter
+
+	mu sync.Mutex
+	// next has an entry for each query that is being computed: the batch that waits for it, or nil.
+	next map[queryID]*batch
+}
+
+// A queryID is the same for the queries that must get the same answer.
+type queryID [sha256.Size]byte
+
+// A batch is some queries that wait together. Its fields are under Batcher.mu, and do not change once it is ready.
+type batch struct {
+	members int
+	// latest is the last member's question, and values its context. The batch is computed in that one's name.
+	latest question
+	values context.Context
+	cancel context.CancelFunc // set once it is being computed
+	ready  chan struct{}
+
+	// isAlone says that the turn has come to a single member, which computes by itself.
+	isAlone bool
+	outcome *outcome
+}
+
+// An outcome is a batch's whole result, or its failure.
+type outcome struct {
+	records      []stream.Record
+	err          error
+	plan         *promql.Plan
+	overrides    stream.OverrideSet
+	id           ID
+	isRemembered bool
+	memory       *flow.Reservation
+}
+
+var errTooLarge = errors.New("the result is too large to share")
+
+// NewBatcher returns a batcher that computes through a cache.
+func NewBatcher(cache *Cache, metrics prometheus.Registerer) *Batcher {
+	return &Batcher{
+		cache: cache, next: make(map[queryID]*batch),
+		shared: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
+			Name: "sluice_shared_queries_total", Help: "PromQL queries that were answered by one computation together with others.",
+		}),
+	}
+}
+
+// Open is Cache.Open. If isNow, req is an instant query whose client has left the time to the server.
+// It may then be answered as of a later time, which lies before the answer.
+func (b *Batcher) Open(ctx context.Context, req stream.Query, who query.Client, compile Compiler, isNow bool) (Source, error) {
+	q, id := question{req, who, compile}, idOf(ctx, req, who, isNow)
+	joined := b.join(ctx, id, q)
+	if joined == nil {
+		return b.computeAlone(ctx, id, q)
+	}
+	select {
+	case <-joined.ready:
+	case <-ctx.Done():
+		if b.leave(joined) {
+			b.passTurn(id)
+		}
+		return nil, context.Cause(ctx)
+	}
+	if joined.isAlone {
+		return b.computeAlone(ctx, id, q)
+	}
+	o := joined.outcome
+	if o.err != nil && !errors.Is(o.err, errTooLarge) {
+		b.leave(joined)
+		return nil, o.err
+	}
+	memory, err := b.cache.ledger.Reserve(flow.Large, who.Overhead)
+	result := &sharedResult{outcome: o, ctx: ctx, who: who, leave: sync.OnceFunc(func() { memory.Release(); b.leave(joined) })}
+	if o.err != nil || err != nil { // admission may find other memory
+		result.Close()
+		return b.cache.Open(ctx, req, who, compile)
+	}
+	b.shared.Inc()
+	return result, nil
+}
+
+// idOf covers every field of req, so that a new one cannot be forgotten. Each token keeps to its own limits.
+func idOf(ctx context.Context, req stream.Query, who query.Client, isNow bool) (id queryID) {
+	if req.Selectors = nil; isNow { // the expression has them
+		req.Start, req.End = 0, 0
+	}
+	hash := sha256.New()
+	_, _ = fmt.Fprintf(hash, "%#v %t %q %q", req, isNow, token.NameOf(ctx), who.Scope.String()) // a hash cannot fail
+	return queryID(hash.Sum(id[:0]))
+}
+
+// join returns the batch that a query waits in, or nil if it has the turn at once.
+func (b *Batcher) join(ctx context.Context, id queryID, q question) *batch {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	next, isComputed := b.next[id]
+	if !isComputed {
+		b.next[id] = nil
+		return nil
+	}
+	if next == nil {
+		next = &batch{ready: make(chan struct{})}
+		b.next[id] = next
+	}
+	if next.members++; next.values == nil || q.req.Start >= next.latest.req.Start {
+		next.latest, next.values = q, ctx
+	}
+	return next
+}
+
+// leave takes a member out of a batch. It reports whether that member had been given the turn.
+func (b *Batcher) leave(left *batch) (hadTurn bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if left.members--; left.members == 0 && left.cancel != nil {
+		left.cancel()
+		if left.outcome != nil {
+			left.outcome.memory.Release()
+		}
+	}
+	return left.isAlone
+}
+
+// passTurn follows each computation, and begins the next.
+func (b *Batcher) passTurn(id queryID) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	next := b.next[id]
+	b.next[id] = nil
+	switch {
+	case next == nil || next.members == 0:
+		delete(b.next, id)
+	case next.members == 1:
+		next.isAlone = true
+		close(next.ready)
+	default:
+		var ctx context.Context
+		ctx, next.cancel = context.WithCancel(context.WithoutCancel(next.values))
+		go b.computeTogether(ctx, id, next)
+	}
+}
+
+func (b *Batcher) computeAlone(ctx context.Context, id queryID, q question) (Source, error) {
+	result, err := b.cache.open(ctx, q)
+	if err != nil {
+		b.passTurn(id)
+		return nil, err
+	}
+	result.onSending = sync.OnceFunc(func() { b.passTurn(id) })
+	return result, nil
+}
+
+// computeTogether runs until the result is whole, or the last member has left.
+func (b *Batcher) computeTogether(ctx context.Context, id queryID, together *batch) {
+	o := &outcome{memory: b.cache.ledger.Empty(flow.Large)}
+	o.err = fault.Contain(func() error { return o.compute(ctx, b.cache, together.latest) })
+	if o.err != nil {
+		o.records = nil
+	}
+	b.mu.Lock()
+	if together.outcome = o; together.members == 0 {
+		o.memory.Release()
+	}
+	close(together.ready)
+	b.mu.Unlock()
+	b.passTurn(id)
+}
+
+func (o *outcome) compute(ctx context.Context, cache *Cache, q question) (err error) {
+	// The member's own compiler ends with its request, and its plan is for one run.
+	q.compile = func(req *stream.Query) (*promql.Plan, error) { return promql.Compile(*req) }
+	if o.plan, err = q.compile(&q.req); err != nil {
+		return err
+	}
+	q.who.Plan, q.who.Overrides = o.plan, &o.overrides
+	result, err := cache.open(ctx, q)
+	if err != nil {
+		return err
+	}
+	defer result.Close()
+	o.id, o.isRemembered = result.ID()
+	for record, err := range result.Records() {
+		if err != nil {
+			return err
+		}
+		if record.Kind() == stream.Progress {
+			continue
+		}
+		if size := o.memory.Bytes() + heldBytes(record); size > cache.ledger.Size()/resultShare || o.memory.Resize(size) != nil {
+			return errTooLarge
+		}
+		o.records = append(o.records, bytes.Clone(record))
+	}
+	return nil
+}
+
+// A sharedResult is one member's Source of an outcome.
+type sharedResult struct {
+	*outcome
+	ctx   context.Context
+	who   query.Client
+	leave func()
+}
+
+func (r *sharedResult) ID() (ID, bool) {
+	return r.id, r.isRemembered && len(r.overrides.All().Shards) == 0
+}
+func (r *sharedResult) Context() context.Context { return r.ctx }
+func (r *sharedResult) Sending()                 {}
+func (r *sharedResult) Close()                   { r.leave() }
+
+func (r *sharedResult) Records() iter.Seq2[stream.Record, error] {
+	return func(yield func(stream.Record, error) bool) {
+		r.who.Plan.TakeNotesOf(r.plan)
+		r.who.Overrides.Add(r.overrides.All())
+		for _, record := range r.records {
+			if !yield(record, nil) {
+				return
+			}
+		}
+	}
+}
