@@ -71,19 +71,24 @@ func (t *trials) try(ctx context.Context, query Query, shape uint64) (ended bool
 			return false
 		}
 	}
-	var pause time.Duration
-	defer func() { time.AfterFunc(pause, func() { t.turns.Delete(key); close(over) }) }()
+	passTurn := func() {
+		t.turns.Delete(key)
+		close(over)
+	}
 	lane := t.usual
 	if t.small[shape%uint64(len(t.small))].Load() == shape {
 		lane = t.promising
 	}
 	if lane.Acquire(ctx, 1) != nil {
+		passTurn()
 		return false
 	}
 	defer lane.Release(1)
-	if ended = query.RunIfSmall(ctx); !ended && ctx.Err() == nil {
-		pause = answerWait
+	if ended = query.RunIfSmall(ctx); ended || ctx.Err() != nil {
+		passTurn()
+	} else {
 		t.note(shape, false)
+		time.AfterFunc(answerWait, passTurn)
 	}
 	return ended
 }
