@@ -318,6 +318,8 @@ var mutations = map[string]mutation{
 		here, "TestAFrozenNodeCostsOtherShardsQueriesLittle", "held up"},
 	"each round asks a frozen node first": {"query/prune/ask.go", "now.Before(l.until)", "false",
 		here, "TestAFrozenNodeCostsOtherShardsQueriesLittle", "held up"},
+	"a round waits for a silent replica": {"query/prune/ask.go", "if len(likely) < max(", "if pending < max(",
+		here, "TestARoundDoesNotWaitForAReplicaBehindACutLink", "held up"},
 	"a common label is always asked for": {"query/prune/selectivity.go", "e.share <= maxShare", "true",
 		here, "TestALabelThatIsOnMostShardsIsSeldomAskedFor", "rounds"},
 	"starts are not paced": {"query/admission/queue.go", "if !slots.TryAcquire(part) {", "if true { return func() {}, nil } else {",

@@ -261,20 +261,48 @@ func TestAFrozenNodeCostsOtherShardsQueriesLittle(t *testing.T) {
 	}
 }
 
+// exhaust asks more than a root with sites answers without rounds.
+func (c *cluster) exhaust() {
+	var clients sync.WaitGroup
+	for range 20 {
+		clients.Go(func() { c.mustRead(numbered(7), nil) })
+	}
+	clients.Wait()
+}
+
 func TestARoundTakesOneTripToTheNearestSite(t *testing.T) {
 	s := wide(6, 3, 3)
 	s.sites = siteTrips
 	scenario(t, "", s, func(t *testing.T, c *cluster) {
 		c.settle()
-		c.requireShards(numbered(7), 7)
+		c.exhaust()
 		time.Sleep(time.Second)
-		if took := c.timeOf(numbered(7)); took > 2*siteTrips[0]+5*time.Millisecond {
-			t.Errorf("the round and the read took %v", took)
+		if took := c.timeOf(numbered(7)); took > siteTrips[0]+5*time.Millisecond {
+			t.Errorf("a lone query took %v", took)
 		}
+		c.exhaust()
+		began := time.Now()
+		if c.requireShards(numbered(7), 7); time.Since(began) > 2*siteTrips[0]+15*time.Millisecond {
+			t.Errorf("the round and the read took %v", time.Since(began))
+		}
+	})
+}
+
+func TestARoundDoesNotWaitForAReplicaBehindACutLink(t *testing.T) {
+	s := wide(6, 3, 3)
+	s.sites = siteTrips
+	scenario(t, "", s, func(t *testing.T, c *cluster) {
+		c.settle()
 		c.cutSites("a", "b")
-		c.mustRead(numbered(7), nil)
-		time.Sleep(3 * time.Second)
-		c.requireShards(numbered(7), 7)
+		c.kill(c.replicaIn("a"))
+		for range 3 {
+			time.Sleep(2 * time.Second)
+			c.exhaust()
+		}
+		began := time.Now()
+		if c.exhaust(); time.Since(began) > 500*time.Millisecond { // a call waits for a second, and the detour takes 0.2
+			t.Errorf("the queries were held up for %v", time.Since(began))
+		}
 	})
 }
 

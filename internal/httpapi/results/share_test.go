@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -187,6 +188,7 @@ func TestAFailureReachesTheWholeBatch(t *testing.T) {
 }
 
 func TestAViewerThatLeavesEndsOnlyItsOwnQuery(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the race detector crashes if two threads fire timers of one bubble
 	for seed := range uint64(100) {
 		synctest.Test(t, func(t *testing.T) {
 			s := newStopwatch(t)

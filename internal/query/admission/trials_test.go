@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -32,6 +33,7 @@ func answer(ctx context.Context, q *Queue, expression string, takes time.Duratio
 }
 
 func TestSmallPanelsAreNotRefusedBecauseOfLargeOnes(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the race detector crashes if two threads fire timers of one bubble
 	for name, largeKinds := range map[string]int{"four large panels": 4, "hundreds of them": 300} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

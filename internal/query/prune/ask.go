@@ -27,6 +27,8 @@ const (
 // ask yields the replies of a route's nodes, until its caller has enough. It begins with the number that is needed at
 // least, and asks a further node after each failure, each reply that was not enough, and each wait that is unusually long.
 //
+// It gives up as soon as enough replies would take one from a node that is known to be silent.
+//
 // A call goes on after the loop has ended, so that a late node shows whether it is slow or silent.
 func ask[Reply any](ctx context.Context, p *Pruner, route hedge.Route, needed int, method string, request any) iter.Seq2[*topology.Node, Reply] {
 	type outcome struct {
@@ -35,7 +37,7 @@ func ask[Reply any](ctx context.Context, p *Pruner, route hedge.Route, needed in
 		err   error
 	}
 	return func(yield func(*topology.Node, Reply) bool) {
-		unasked, isHopeless := p.order(route, needed)
+		unasked, likely := p.order(route)
 		outcomes, pending := make(chan outcome, len(unasked)), 0
 		patience := p.stragglers.patience(route.Tier)
 		late := time.NewTimer(patience)
@@ -55,12 +57,13 @@ func ask[Reply any](ctx context.Context, p *Pruner, route hedge.Route, needed in
 			for len(unasked) > 0 && pending < max(needed-replies, 1) {
 				askNext()
 			}
-			if pending < max(needed-replies, 1) {
+			if len(likely) < max(needed-replies, 1) {
 				return
 			}
 			select {
 			case o := <-outcomes:
-				if pending--; o.err != nil {
+				pending, likely = pending-1, slices.DeleteFunc(likely, o.node.Is)
+				if o.err != nil {
 					continue
 				}
 				if replies++; !yield(o.node, o.reply) {
@@ -69,8 +72,6 @@ func ask[Reply any](ctx context.Context, p *Pruner, route hedge.Route, needed in
 			case <-late.C:
 				if len(unasked) > 0 {
 					askNext()
-				} else if isHopeless {
-					return
 				}
 			case <-ctx.Done():
 				return
@@ -79,8 +80,8 @@ func ask[Reply any](ctx context.Context, p *Pruner, route hedge.Route, needed in
 	}
 }
 
-// order returns the nodes to ask, the most promising first. It also reports whether too few of them are likely to answer.
-func (p *Pruner) order(route hedge.Route, needed int) (nodes []*topology.Node, isHopeless bool) {
+// order returns the nodes to ask, the most promising first. It also returns those of them that are not silent.
+func (p *Pruner) order(route hedge.Route) (nodes, likely []*topology.Node) {
 	var byState [silent + 1][]*topology.Node
 	now := time.Now()
 	for _, node := range route.Nodes {
@@ -91,7 +92,8 @@ func (p *Pruner) order(route hedge.Route, needed int) (nodes []*topology.Node, i
 		byState[state] = append(byState[state], node)
 	}
 	nodes = slices.Concat(byState[:]...)
-	return nodes[:min(len(nodes), maxAsked)], len(nodes)-len(byState[silent]) < needed
+	asked := min(len(nodes), maxAsked)
+	return nodes[:asked], slices.Clone(nodes[:min(asked, len(nodes)-len(byState[silent]))])
 }
 
 // A nodeState says how a node has met the latest calls.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -21,6 +23,9 @@ const (
 	minPeriod = 10 * time.Millisecond
 	// A round has up to maxTermsBytes of terms. A query that would take over one part in queryShare of a round is not pruned.
 	maxTermsBytes, queryShare = 64 << 10, 8
+	// With sites, a round adds a trip to another site, which takes longer than reading all shards. So a root
+	// reads them all for so many queries a second, which costs each storage node a thousandth of a core.
+	unprunedRate, unprunedBurst = 5, 10
 )
 
 // Config is what a Pruner needs of its query server.
@@ -42,6 +47,7 @@ type Pruner struct {
 	cfg         Config
 	stragglers  stragglers
 	selectivity selectivity
+	unpruned    *rate.Limiter
 
 	mu        sync.Mutex
 	gathering *round // has not begun; nil if no query waits for one
@@ -59,7 +65,7 @@ type round struct {
 
 // New returns a pruner, which answers other servers on cfg.Network.
 func New(cfg Config) *Pruner {
-	p := &Pruner{cfg: cfg}
+	p := &Pruner{cfg: cfg, unpruned: rate.NewLimiter(unprunedRate, unprunedBurst)}
 	wire.HandleCBOR(cfg.Network, subtreeMethod, p.answer)
 	return p
 }
@@ -68,7 +74,7 @@ func New(cfg Config) *Pruner {
 // It reports false if it has not asked, because that seemed useless. t is the topology that numbers the shards.
 func (p *Pruner) Shards(ctx context.Context, t *topology.Topology, req stream.Request) (shards []int, isPruned bool) {
 	terms, kind := termsOf(req.Selectors)
-	if terms == nil || !p.selectivity.isWorthAsking(kind) {
+	if terms == nil || !p.selectivity.isWorthAsking(kind) || len(t.Sites) > 0 && p.unpruned.Allow() {
 		return nil, false
 	}
 	r, first := p.join(terms, len(req.Selectors))
