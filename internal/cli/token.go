@@ -53,26 +53,31 @@ func registerLimits(cmd *cobra.Command, limits *token.Limits) {
 
 func newTokenAddCommand() *cobra.Command {
 	var (
-		servers serverFlags
-		t       token.Token
-		rights  []string
+		servers       serverFlags
+		t             token.Token
+		rights, match []string
 	)
 	cmd := &cobra.Command{
-		Use:     "add NAME --can RIGHTS",
-		Short:   "Print a new token",
-		Long:    "Prints a new token, which every server takes at once. The cluster keeps only its hash,\nso it cannot be shown again.",
-		Example: "  sluice token add metering --can write,correct --max-new-series 100000 > metering.token",
-		Args:    cobra.ExactArgs(1),
+		Use:   "add NAME --can RIGHTS",
+		Short: "Print a new token",
+		Long:  "Prints a new token, which every server takes at once. The cluster keeps only its hash,\nso it cannot be shown again.",
+		Example: "  sluice token add metering --can write,correct --max-new-series 100000 > metering.token\n" +
+			`  sluice token add north --can read --match '{region="north"}' > north.token`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			secret := token.NewSecret()
 			t.Name, t.Hash = args[0], token.HashOf(secret)
 			for _, right := range rights {
 				t.Rights = append(t.Rights, token.Right(strings.TrimSpace(right)))
 			}
+			t.Rights = t.Rights.LimitedTo(match)
 			if err := t.Validate(); err != nil {
 				return usageError{err}
 			}
 			if _, err := postAdmin[struct{}](cmd, &servers, admin.AddTokenPath, t); err != nil {
+				if len(match) > 0 && strings.Contains(err.Error(), "the rights are") { // which were valid here
+					return errors.New("the server runs a release that cannot limit a token to some series; upgrade every node first")
+				}
 				return err
 			}
 			_, err := fmt.Fprintln(cmd.OutOrStdout(), secret)
@@ -82,6 +87,7 @@ func newTokenAddCommand() *cobra.Command {
 	servers.register(cmd)
 	registerLimits(cmd, &t.Limits)
 	cmd.Flags().StringSliceVar(&rights, "can", nil, "its `rights`, with commas: read, write, correct (replace, but not delete) and admin (all)")
+	cmd.Flags().StringArrayVar(&match, "match", nil, "limit it to the series that this `selector` picks; repeat it for any of several")
 	cobra.CheckErr(cmd.MarkFlagRequired("can"))
 	return cmd
 }
@@ -104,10 +110,10 @@ func newTokenListCommand() *cobra.Command {
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(tokens)
 			}
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "NAME\tCAN\tMAX NEW SERIES\tMAX EXPORTS\tADDED\tID")
+			fmt.Fprintln(table, "NAME\tCAN\tMAX NEW SERIES\tMAX EXPORTS\tADDED\tID\tMATCH")
 			for _, t := range tokens {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", t.Name, t.Rights,
-					(*limitFlag)(&t.MaxNewSeries), (*limitFlag)(&t.MaxExports), t.Added.Format(time.RFC3339), t.ID)
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", t.Name, t.Rights,
+					(*limitFlag)(&t.MaxNewSeries), (*limitFlag)(&t.MaxExports), t.Added.Format(time.RFC3339), t.ID, fault.Printable(strings.Join(t.Match, " or ")))
 			}
 			return table.Flush()
 		},

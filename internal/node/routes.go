@@ -13,7 +13,6 @@ import (
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/gate"
-	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/prom"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/httpapi/route"
@@ -68,8 +67,8 @@ func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err == nil && rule.MayChange() && gate.HasHungUp(r) { // it may have made other changes since
 		err = fault.New(fault.Cancelled, "the client has hung up")
 	}
-	if err == nil && rule != route.Public {
-		err = params.OfURL(r).RefuseScope()
+	if err == nil {
+		err = rule.CheckScope(r)
 	}
 	if err == nil {
 		err = n.enter(rule, w, r)
@@ -132,7 +131,7 @@ func (n *node) refuse(w http.ResponseWriter, r *http.Request, handler http.Handl
 	switch {
 	case err.Code == fault.Unauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
-	case kind == gate.Write && err.Code != fault.BadRequest:
+	case kind == gate.Write:
 		w = sendAgain{w}
 	}
 	if refuser, ok := handler.(route.Refuser); ok {

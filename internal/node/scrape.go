@@ -22,7 +22,7 @@ const (
 	scraperCheckTime = time.Second
 )
 
-// newScrapeHandler serves the metrics to anybody, but the names of tokens only to a scrape that may read.
+// newScrapeHandler serves the metrics to anybody, but the names of tokens only to a scrape that may read all series.
 // Any other sees each token's ID in place of its name, so that its alerts still fire.
 func (n *node) newScrapeHandler() http.HandlerFunc {
 	options := promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 16} // a compressor takes more memory than a scrape has bytes
@@ -31,7 +31,7 @@ func (n *node) newScrapeHandler() http.HandlerFunc {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(scrapeTime)) // a closed connection fails the write
 		ctx, cancel := context.WithTimeout(r.Context(), scraperCheckTime)
 		defer cancel()
-		if _, err := n.guard.Check(r.WithContext(ctx), auth.Read); err != nil {
+		if account, err := n.guard.Check(r.WithContext(ctx), auth.Read); err != nil || account.IsLimited() {
 			anonymous.ServeHTTP(w, r)
 		} else {
 			named.ServeHTTP(w, r)

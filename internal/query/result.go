@@ -26,6 +26,7 @@ type Client struct {
 	Token  string
 	Sender token.Sender
 	// Scope is the series that exist for the client. Only clients with the same Scope may share a result.
+	// Package backend refuses a query whose Scope is not stated.
 	Scope selector.Scope
 	// Purpose says what kind of request this is, for the operator.
 	Purpose string
@@ -94,6 +95,7 @@ func (e *Engine) Open(ctx context.Context, req stream.Query, who Client) (*Resul
 		req.Selectors = who.Plan.Selectors
 	}
 	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), query: req, who: who, part: admission.PartOf(req.Request), started: time.Now()}
+	req.Selectors = who.Scope.Narrow(req.Selectors) // a plan's reads are narrowed as they come, by readRetained
 	req.Shards = shardsToRead(t, req)
 	var isPruned bool
 	req.Shards, isPruned = e.prune(ctx, t, req, who)

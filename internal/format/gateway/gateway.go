@@ -46,11 +46,16 @@ const (
 type Refusal struct {
 	Reason Reason
 	Cause  error
+	// Samples is how many are refused, if that is known.
+	Samples int
 	// Place says where in its message the decoder stands.
 	Place fmt.Stringer
 }
 
-func (r *Refusal) Error() string { return fmt.Sprintf("%v: %.300v", r.Place, r.Cause) }
+func (r *Refusal) Error() string { return fmt.Sprintf("%.300v: %.300v", r.Place, r.Cause) }
+
+// Unwrap returns the cause.
+func (r *Refusal) Unwrap() error { return r.Cause }
 
 // IsExact reports whether a float64 holds an integer of this magnitude without rounding.
 func IsExact(magnitude uint64) bool {

@@ -93,6 +93,8 @@ type Task struct {
 	Watched bool `json:"watched,omitempty"`
 	// Token names the driver's. The root sets it.
 	Token string `json:"token,omitempty"`
+	// Scope has the selectors of the series that the driver may read, if not all. The root sets it.
+	Scope []string `json:"scope,omitempty"`
 }
 
 // An Outcome describes a file whose parts are all stored. Only the driver can make an object of them.

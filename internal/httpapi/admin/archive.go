@@ -16,7 +16,7 @@ import (
 var errNoArchive = fault.New(fault.BadRequest, "the cluster has no archive")
 
 func (cfg Config) registerArchive(mux *route.Mux) {
-	mux.HandleFunc("GET "+catalog.ArchivePath, route.Read, func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET "+catalog.ArchivePath, route.ReadAll, func(w http.ResponseWriter, _ *http.Request) {
 		t := cfg.Topology.Snapshot()
 		described := catalog.Archive{Holder: t.ArchiveHolder()} // in any case, since this server's file may be stale
 		if t.Archive.IsOn() {
@@ -24,8 +24,8 @@ func (cfg Config) registerArchive(mux *route.Mux) {
 		}
 		answer(w, described, nil)
 	})
-	mux.Handle("GET "+catalog.HeldPath, route.Read, respond.OrError(cfg.held))
-	mux.HandleFunc("GET "+catalog.MarksPath, route.Read, func(w http.ResponseWriter, r *http.Request) {
+	mux.Handle("GET "+catalog.HeldPath, route.ReadAll, respond.OrError(cfg.held))
+	mux.HandleFunc("GET "+catalog.MarksPath, route.ReadAll, func(w http.ResponseWriter, r *http.Request) {
 		answer(w, archive.Marks(r.Context(), cfg.Topology.Snapshot(), cfg.Network), nil)
 	})
 	mux.Handle("POST "+catalog.AttachPath, route.Administer, respond.OrError(cfg.attach))

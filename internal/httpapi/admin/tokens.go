@@ -8,9 +8,12 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/clustermap"
@@ -28,6 +31,8 @@ const (
 // A ListedToken is a token without its hash.
 type ListedToken struct {
 	token.Token
+	// Match has the selectors to which its Rights are limited, if they are.
+	Match []string `json:"match,omitempty"`
 	// ID stands for its name in the metrics that a stranger sees.
 	ID string `json:"id,omitempty"`
 }
@@ -98,11 +103,39 @@ func (cfg Config) addToken(ctx context.Context, d *delivery, t token.Token) (non
 	if err := t.Validate(); err != nil {
 		return none, err
 	}
+	if t.Rights.IsLimited() {
+		if err := cfg.requireScopes(ctx); err != nil {
+			return none, err
+		}
+	}
 	if _, err = cfg.changeTokens(ctx, d, t.Name, func(s token.Set) (token.Set, error) { return s.Add(t) }); err == nil {
-		cfg.Log.Info("an operator has added a token", "token", token.NameOf(ctx), "name", t.Name, "rights", t.Rights.String(),
+		_, match := t.Rights.Split()
+		cfg.Log.Info("an operator has added a token", "token", token.NameOf(ctx), "name", t.Name, "rights", t.Rights.String(), "match", match,
 			"max_new_series", t.MaxNewSeries, "max_exports", t.MaxExports)
 	}
 	return none, err
+}
+
+// requireScopes fails if a running node is of a release that has no limited tokens, and would refuse a new one.
+// A node that is down cannot be asked, and need not be: [token.Rights] gives such a token no right there.
+func (cfg Config) requireScopes(ctx context.Context) error {
+	const atOnce, patience = 256, 2 * time.Second
+	var asking errgroup.Group
+	asking.SetLimit(atOnce)
+	for _, n := range cfg.Topology.Snapshot().Nodes {
+		if n.Is(cfg.Spreader.Self) {
+			continue
+		}
+		asking.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			if version, err := cfg.LinkVersion(ctx, n); err == nil && version < transport.Version5 {
+				return fault.New(fault.BadRequest, "%s runs a release that cannot limit a token to some series; upgrade every node first", n.Name)
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
 }
 
 func (cfg Config) limitToken(ctx context.Context, d *delivery, req TokenLimits) (none struct{}, err error) {
@@ -203,7 +236,8 @@ func (cfg Config) listTokens(ctx context.Context, _ struct{}) ([]ListedToken, er
 	known, _ := cfg.Placer.Tokens.Known()
 	list := []ListedToken{}
 	for _, t := range known.Active() {
-		listed := ListedToken{t, t.ID()}
+		listed := ListedToken{Token: t, ID: t.ID()}
+		listed.Rights, listed.Match = t.Rights.Split()
 		listed.Hash = ""
 		list = append(list, listed)
 	}

@@ -8,8 +8,10 @@ import (
 	"io"
 	"iter"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/token"
@@ -29,9 +31,17 @@ type Source interface {
 // An Opener starts a query.
 type Opener func(context.Context, stream.Query, query.Client) (Source, error)
 
-// EngineOpener returns the Opener of a real query server.
+var errNoScope = fault.New(fault.Internal, "the query does not say which series its client may see")
+
+// EngineOpener returns the Opener of a real query server. It is every handler's only way to stored series.
 func EngineOpener(engine *query.Engine) Opener {
 	return func(ctx context.Context, req stream.Query, who query.Client) (Source, error) {
+		if !who.Scope.IsStated() {
+			return nil, errNoScope
+		}
+		if err := params.CheckNarrowed(who.Scope, req.Selectors); err != nil {
+			return nil, err
+		}
 		if who.Token = cmp.Or(who.Token, token.NameOf(ctx)); !who.Task {
 			who.Sender = token.SenderOf(ctx)
 		}

@@ -72,3 +72,9 @@ func TestRecordsEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueryWithoutAScopeIsRefused(t *testing.T) {
+	if _, err := EngineOpener(nil)(t.Context(), stream.Query{}, query.Client{}); !errors.Is(err, errNoScope) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -67,13 +67,14 @@ func (s *server) openCount(w http.ResponseWriter, r *http.Request) (backend.Sour
 	}
 	defer form.Release()
 	selectors, err := form.Selectors()
+	scope, badScope := form.Scope()
 	req := stream.Query{Request: stream.Request{Selectors: selectors}}
-	err = cmp.Or(err, form.CheckCluster(s.Topology.Snapshot()), form.ReadRange(&req), form.ReadShardWait(&req), form.RefuseUnread())
+	err = cmp.Or(err, badScope, form.CheckCluster(s.Topology.Snapshot()), form.ReadRange(&req), form.ReadShardWait(&req), form.RefuseUnread())
 	if err := cmp.Or(err, params.CheckExport(req)); err != nil {
 		return nil, err
 	}
 	req.Selectors = selector.Written(selectors)
-	who := query.Client{Address: r.RemoteAddr, Purpose: "count", Overhead: form.Bytes()}
+	who := query.Client{Address: r.RemoteAddr, Scope: scope, Purpose: "count", Overhead: form.Bytes()}
 	return s.open.Stored(r.Context(), req, who)
 }
 

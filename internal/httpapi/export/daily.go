@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 	"time"
@@ -8,27 +9,25 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/daily"
-	"kestrelgrid.example/sluice/internal/model/stream"
-	"kestrelgrid.example/sluice/internal/promql"
 )
 
 // serveDaily hears that a client has exported a day, and may be back for the next.
-func (s *server) serveDaily(w http.ResponseWriter, _ *http.Request, form *params.Form, req stream.Query, plan *promql.Plan) error {
+func (s *server) serveDaily(w http.ResponseWriter, _ *http.Request, form *params.Form, q question) error {
 	days, err := strconv.Atoi(form.Get("days"))
 	if err != nil || days < 1 {
 		return fault.New(fault.BadRequest, "days must be a number from 1 on")
 	}
-	day, err := daily.DayAround(req.Start+(req.End-req.Start)/2, form.Get("date_tz"))
+	day, err := daily.DayAround(q.req.Start+(q.req.End-q.req.Start)/2, form.Get("date_tz"))
 	if err != nil {
 		return fault.New(fault.BadRequest, "date_tz: %.200v", err)
 	}
 	isNamed := form.Get("name") != ""
-	if err := form.RefuseUnread(); err != nil {
+	if err := cmp.Or(form.RefuseUnread(), params.CheckNarrowed(q.who.Scope, q.req.Selectors)); err != nil {
 		return err
 	}
 	var jobs []daily.Job
-	for _, r := range tallyReads(req, plan) {
-		if read, ok := day.Read(r.Selectors, r.Start, r.End); ok && len(jobs) < daily.MaxServed {
+	for _, r := range tallyReads(q.req, q.plan) {
+		if read, ok := day.Read(q.who.Scope.Narrow(r.Selectors), r.Start, r.End); ok && len(jobs) < daily.MaxServed {
 			jobs = append(jobs, daily.Job{Read: read, Days: min(days, daily.MaxDays), Recurs: isNamed, Heard: time.Now().UnixMilli()})
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
-	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
 )
 
@@ -22,15 +21,15 @@ import (
 const shortStretch, talliesAtOnce = 32, 8
 
 // serveDailyInput is serveTally for each day that an export looks back at.
-func (s *server) serveDailyInput(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Query, plan *promql.Plan) error {
+func (s *server) serveDailyInput(w http.ResponseWriter, r *http.Request, form *params.Form, q question) error {
 	if err := form.RefuseUnread(); err != nil {
 		return err
 	}
-	first, own := series.MinTime, midnightBefore(req.Start)
-	if req.Cutoff != nil {
-		first = midnightBefore(*req.Cutoff)
+	first, own := series.MinTime, midnightBefore(q.req.Start)
+	if q.req.Cutoff != nil {
+		first = midnightBefore(*q.req.Cutoff)
 	}
-	t := dailyTally{s.open, r, tallyReads(req, plan), req.ShardWait}
+	t := dailyTally{s.open, r, q.client("tally"), tallyReads(q.req, q.plan), q.req.ShardWait}
 	return AnswerJSON(w, r, func() (any, error) {
 		days, err := t.daysWithSamples(first, own)
 		if err != nil {
@@ -46,6 +45,7 @@ func midnightBefore(t int64) int64 { return t - (t-series.MinTime)%calendar.Day 
 type dailyTally struct {
 	open    backend.Opener
 	request *http.Request
+	who     query.Client
 	reads   []stream.Query
 	// shardWait is the export's own, since no later request can make up for this one.
 	shardWait time.Duration
@@ -117,7 +117,7 @@ func (t dailyTally) readsBetween(from, to int64) (reads []stream.Query) {
 func (t dailyTally) sum(ctx context.Context, reads []stream.Query) (sum stream.Tally, isEmpty bool, _ error) {
 	for _, read := range reads {
 		read.ShardWait = t.shardWait
-		all, err := t.open.Tally(ctx, read, query.Client{Address: t.request.RemoteAddr, Purpose: "tally"})
+		all, err := t.open.Tally(ctx, read, t.who)
 		if err != nil || all.Unconfirmed {
 			return stream.Tally{}, false, err
 		}

@@ -134,7 +134,8 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 		return nil, err
 	}
 	form.Allow(native.VersionParameter) // which other formats need not read
-	if err := cmp.Or(e.Cancelled.Check(form.Get("continues")), form.RefuseUnread()); err != nil {
+	who.Scope, err = form.Scope()
+	if err := cmp.Or(err, e.Cancelled.Check(form.Get("continues")), form.RefuseUnread()); err != nil {
 		return nil, err
 	}
 	who.Plan, who.Continues = e.plan, !e.req.After.IsZero()

@@ -83,7 +83,7 @@ func (s *server) serveJob(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer form.Release()
 	text := form.Get("job")
-	if err := form.RefuseUnread(); err != nil {
+	if err := form.AllowScope().RefuseUnread(); err != nil {
 		return err
 	}
 	var job result.Job

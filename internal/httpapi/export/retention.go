@@ -9,9 +9,9 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
-	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
 )
 
@@ -26,11 +26,11 @@ type Retention struct {
 
 // serveRetention learns the cutoffs from the shards, by a query of all time that selects next to nothing.
 func (s *server) serveRetention(w http.ResponseWriter, r *http.Request) error {
-	if err := params.OfURL(r).RefuseUnread(); err != nil {
+	if err := params.OfURL(r).AllowScope().RefuseUnread(); err != nil {
 		return err
 	}
 	all := query.CutoffProbe(nil, series.MinTime)
-	start, err := s.open.LatestCutoff(r.Context(), all, query.Client{Address: r.RemoteAddr, Purpose: "retention"})
+	start, err := s.open.LatestCutoff(r.Context(), all, query.Client{Address: r.RemoteAddr, Scope: selector.Unlimited(), Purpose: "retention"}) // it learns of no series
 	if err != nil {
 		return err
 	}
@@ -45,28 +45,28 @@ func (s *server) serveRetention(w http.ResponseWriter, r *http.Request) error {
 
 // serveCutoff answers with the cutoff from which an export is to be read, unless the shards disagree on it.
 // With skipped_before, it checks the cutoff that an export has followed instead.
-func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Query, plan *promql.Plan) error {
+func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request, form *params.Form, q question) error {
 	followed, err := form.Time("skipped_before", series.MinTime)
 	if err := cmp.Or(err, form.RefuseUnread()); err != nil {
 		return err
 	}
 	if form.Get("allow_partial") == "false" { // beside allow_unconfirmed, so that a failure names the shards that give no answer at all
-		req.AllowPartial = false
+		q.req.AllowPartial = false
 	}
-	reads := readsOf(req, plan)
-	ctx, who := r.Context(), query.Client{Address: r.RemoteAddr, Purpose: "retention"}
+	reads := readsOf(q.req, q.plan)
+	ctx, who := r.Context(), q.client("retention")
 	return AnswerJSON(w, r, func() (_ any, err error) {
 		cutoff := followed
 		if cutoff == series.MinTime {
-			if cutoff, err = s.cutoffOf(ctx, query.CutoffProbes(s.clusterOf(req), reads), who); err != nil {
+			if cutoff, err = s.cutoffOf(ctx, query.CutoffProbes(s.clusterOf(q.req), reads), who); err != nil {
 				return nil, err
 			}
 		}
-		if 0 < req.Start && req.Start < cutoff { // an earlier start means "from the beginning"
+		if 0 < q.req.Start && q.req.Start < cutoff { // an earlier start means "from the beginning"
 			return nil, fault.Expired(cutoff)
 		}
 		for _, read := range reads {
-			if err := s.open.CheckCutoff(ctx, s.clusterOf(req), read, cutoff, who); err != nil {
+			if err := s.open.CheckCutoff(ctx, s.clusterOf(q.req), read, cutoff, who); err != nil {
 				return nil, err
 			}
 		}

@@ -88,7 +88,7 @@ func RegisterOpener(mux *route.Mux, config Config, open backend.Opener) {
 func (s *server) serveShards(w http.ResponseWriter, r *http.Request) error {
 	t := s.Topology.Snapshot()
 	return AnswerJSON(w, r, func() (any, error) {
-		return result.ShardCount{Now: t.Shards, First: t.FirstShards()}, params.OfURL(r).RefuseUnread()
+		return result.ShardCount{Now: t.Shards, First: t.FirstShards()}, params.OfURL(r).AllowScope().RefuseUnread()
 	})
 }
 
@@ -97,10 +97,23 @@ func (s *server) clusterOf(req stream.Query) *topology.Topology {
 	return s.Topology.Snapshot().AsOf(req.ShardCount)
 }
 
+// A question is the export that a request is about. Its plan is nil for raw samples.
+type question struct {
+	req  stream.Query
+	plan *promql.Plan
+	who  query.Client
+}
+
+// client returns who asks, for a query with the given purpose.
+func (q question) client(purpose string) query.Client {
+	q.who.Purpose = purpose
+	return q.who
+}
+
 // aboutExport returns a handler that reads an export's parameters, and holds them while serve answers.
 // serve reads its own, and refuses the others.
 func (s *server) aboutExport(
-	serve func(http.ResponseWriter, *http.Request, *params.Form, stream.Query, *promql.Plan) error,
+	serve func(http.ResponseWriter, *http.Request, *params.Form, question) error,
 ) http.HandlerFunc {
 	return respond.OrError(func(w http.ResponseWriter, r *http.Request) error {
 		form, err := params.Read(w, r, s.Ledger)
@@ -112,8 +125,12 @@ func (s *server) aboutExport(
 		if err != nil {
 			return err
 		}
+		scope, err := form.Scope()
+		if err != nil {
+			return err
+		}
 		form.Allow("format", "label_columns", native.VersionParameter, "continues") // the rest of an export's
-		return serve(w, r, form, req, plan)
+		return serve(w, r, form, question{req, plan, query.Client{Address: r.RemoteAddr, Scope: scope}})
 	})
 }
 

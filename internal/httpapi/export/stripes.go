@@ -124,7 +124,7 @@ func (s *server) serveStripe(w http.ResponseWriter, r *http.Request) error {
 	}
 	form.Release()
 	id, keep, resend := form.Get("id"), form.Get("keep"), form.Get("resend")
-	if err := form.RefuseUnread(); err != nil {
+	if err := form.AllowScope().RefuseUnread(); err != nil {
 		return err
 	}
 	running, _ := s.striped.Load(id)

@@ -15,7 +15,6 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
-	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
@@ -42,7 +41,7 @@ const (
 	refineTimeout = 5 * time.Second
 )
 
-func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Query, plan *promql.Plan) error {
+func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request, form *params.Form, q question) error {
 	parts, err := strconv.Atoi(cmp.Or(form.Get("parts"), "1"))
 	if err != nil || parts < 1 || parts > result.MaxParts {
 		return fault.New(fault.BadRequest, "parts must be a number from 1 to %d", result.MaxParts)
@@ -52,19 +51,20 @@ func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request, form *param
 	if by != result.BySeries && by != result.ByBytes && by != result.ByWork {
 		return fault.New(fault.BadRequest, "by is %.64q, and not series, bytes or work", by)
 	}
-	if req.Thin > 1 {
+	if q.req.Thin > 1 {
 		return fault.New(fault.BadRequest, "a survey chooses its own sample, and takes no thin")
 	}
 	if err := form.RefuseUnread(); err != nil {
 		return err
 	}
 
-	who := query.Client{Address: r.RemoteAddr, Purpose: "survey", Overhead: 3 * sampleBytes}
+	who := q.client("survey")
+	who.Overhead = 3 * sampleBytes
 	account := flow.NewAccount(s.Ledger.Empty(flow.Large))
 	defer account.Close()
-	surveyor := surveyor{server: s, who: who, account: account, combines: plan != nil && plan.CombinesSeries()}
+	surveyor := surveyor{server: s, who: who, account: account, combines: q.plan != nil && q.plan.CombinesSeries()}
 	s.setHeaders(w, "application/json")
-	return AnswerJSON(w, r, func() (any, error) { return surveyor.survey(r.Context(), req, parts, by) })
+	return AnswerJSON(w, r, func() (any, error) { return surveyor.survey(r.Context(), q.req, parts, by) })
 }
 
 // A surveyor samples one result.

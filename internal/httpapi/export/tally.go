@@ -1,6 +1,7 @@
 package export
 
 import (
+	"fmt"
 	"net/http"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -10,19 +11,18 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
-	"kestrelgrid.example/sluice/internal/query"
 )
 
 // serveTally answers with what an export would be made from now.
-func (s *server) serveTally(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Query, plan *promql.Plan) error {
+func (s *server) serveTally(w http.ResponseWriter, r *http.Request, form *params.Form, q question) error {
 	if err := form.RefuseUnread(); err != nil {
 		return err
 	}
-	reads := tallyReads(req, plan)
+	reads := tallyReads(q.req, q.plan)
 	return AnswerJSON(w, r, func() (any, error) {
-		answer, err := s.tally(r, reads)
-		if answer.Input != nil && plan != nil {
-			answer.Input.Engine = promql.Edition(req.PromQL)
+		answer, err := s.tally(r, q, reads)
+		if answer.Input != nil && q.plan != nil {
+			answer.Input.Engine = promql.Edition(q.req.PromQL)
 		}
 		return answer, err
 	})
@@ -45,9 +45,10 @@ func readsOf(req stream.Query, plan *promql.Plan) []stream.Request {
 	return plan.Reads(req)
 }
 
-func (s *server) tally(r *http.Request, reads []stream.Query) (answer result.TallyAnswer, _ error) {
+func (s *server) tally(r *http.Request, q question, reads []stream.Query) (answer result.TallyAnswer, _ error) {
 	input := result.Input{Generator: s.Topology.Snapshot().Synthetic.Name()}
-	who := query.Client{Address: r.RemoteAddr, Purpose: "tally", Overrides: new(stream.OverrideSet)}
+	who := q.client("tally")
+	who.Overrides = new(stream.OverrideSet)
 	for _, read := range reads {
 		all, err := s.open.Tally(r.Context(), read, who)
 		answer.Warnings = result.WithOverrides(nil, who.Overrides.All())
@@ -77,21 +78,22 @@ type rememberedTrailer struct {
 
 // rememberingTrailer returns what compute would, but for its warnings. It calls that only for an input that is new to it.
 func (s *server) rememberingTrailer(
-	r *http.Request, question []byte, reads []stream.Query, compute func() (result.Trailer, error),
+	r *http.Request, form *params.Form, q question, compute func() (result.Trailer, error),
 ) (result.Trailer, error) {
-	before, err := s.tally(r, reads)
+	key, reads := fmt.Append(nil, q.req.ShardCount, " ", form.Encode(), " ", q.who.Scope), tallyReads(q.req, q.plan)
+	before, err := s.tally(r, q, reads)
 	if err != nil || before.Input == nil { // compute has its own answer to the cause, such as expired time
 		return compute()
 	}
-	if known, found := s.trailers.Get(question); found && before.Is(&known.input) {
+	if known, found := s.trailers.Get(key); found && before.Is(&known.input) {
 		return result.Trailer{Totals: known.totals, NaNSum: known.nanSum}, nil
 	}
 	trailer, err := compute()
 	if err != nil || trailer.Partial() {
 		return trailer, err
 	}
-	if after, err := s.tally(r, reads); err == nil && before.InputUntil(after) != nil {
-		s.trailers.Put(question, rememberedTrailer{*before.Input, trailer.Totals, trailer.NaNSum})
+	if after, err := s.tally(r, q, reads); err == nil && before.InputUntil(after) != nil {
+		s.trailers.Put(key, rememberedTrailer{*before.Input, trailer.Totals, trailer.NaNSum})
 	}
 	return trailer, nil
 }

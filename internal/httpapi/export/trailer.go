@@ -3,7 +3,6 @@ package export
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"net/http"
 	"strconv"
 
@@ -14,13 +13,11 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
-	"kestrelgrid.example/sluice/internal/promql"
-	"kestrelgrid.example/sluice/internal/query"
 )
 
 // serveTrailer answers with the trailer that an export would have now, and sends none of its samples.
-func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Query, plan *promql.Plan) (err error) {
-	last, remembers := series.After(req.Through, nil), form.Get("remember") == "true"
+func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request, form *params.Form, q question) (err error) {
+	last, remembers := series.After(q.req.Through, nil), form.Get("remember") == "true"
 	if text := form.Get("through_time"); text != "" {
 		if last.Time, err = strconv.ParseInt(text, 10, 64); err != nil || last.IsZero() {
 			return fault.New(fault.BadRequest, "through_time is in Unix milliseconds, and needs through")
@@ -29,10 +26,8 @@ func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request, form *para
 	if err := form.RefuseUnread(); err != nil {
 		return err
 	}
-	who := query.Client{
-		Address: r.RemoteAddr, Purpose: "trailer", Plan: plan, Overhead: 4*typicalKeyBytes + decoderBytes,
-		Overrides: new(stream.OverrideSet),
-	}
+	who := q.client("trailer")
+	who.Plan, who.Overhead, who.Overrides = q.plan, 4*typicalKeyBytes+decoderBytes, new(stream.OverrideSet)
 	s.setHeaders(w, "application/json")
 	var source backend.Source // which holds the memory for the trailer's gaps, until they are sent
 	defer func() {
@@ -41,17 +36,17 @@ func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request, form *para
 		}
 	}()
 	compute := func() (_ result.Trailer, err error) {
-		if source, err = s.open(r.Context(), req, who); err != nil {
+		if source, err = s.open(r.Context(), q.req, who); err != nil {
 			return result.Trailer{}, err
 		}
 		trailer, err := trailerThrough(r.Context(), source, last)
-		trailer.Missing = result.Counted(trailer.Missing, s.clusterOf(req).GrownTo())
-		trailer.Warnings = result.WithOverrides(plan.ExportWarnings(), who.Overrides.All())
+		trailer.Missing = result.Counted(trailer.Missing, s.clusterOf(q.req).GrownTo())
+		trailer.Warnings = result.WithOverrides(q.plan.ExportWarnings(), who.Overrides.All())
 		return trailer, err
 	}
 	return AnswerJSON(w, r, func() (any, error) {
 		if remembers {
-			return s.rememberingTrailer(r, fmt.Append(nil, req.ShardCount, " ", form.Encode()), tallyReads(req, plan), compute)
+			return s.rememberingTrailer(r, form, q, compute)
 		}
 		return compute()
 	})

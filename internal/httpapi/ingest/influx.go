@@ -57,7 +57,7 @@ func influxError(status int, err error) map[string]string {
 func (s *server) serveLines(w http.ResponseWriter, r *http.Request) {
 	var tally receipt
 	reader := body.NewReader(w, r)
-	format, err := readLineOptions(params.OfURL(r), &tally)
+	format, err := readLineOptions(params.OfURL(r).AllowExtraLabels(), &tally)
 	if err == nil {
 		err = s.write(r, reader, format, &tally)
 	}

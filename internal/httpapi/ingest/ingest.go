@@ -17,6 +17,7 @@
 //   - Success means that every sample is on the disks of two replicas.
 //   - A 4xx status is given only for what can never be saved, since senders drop those samples.
 //     Whatever may work the next time gets 503.
+//   - No series outside the sender's scope reaches the coordinator, so no refusal can tell of its samples.
 //   - All that a request holds is reserved in the ledger. An ordinary request uses only memory
 //     that queries cannot take, so it never waits for them.
 package ingest
@@ -86,8 +87,11 @@ func (s *server) register(mux *route.Mux) {
 }
 
 // accept reads a request's message, whose outcome goes to tally. The caller releases the message, also after an error.
-func (s *server) accept(r *http.Request, reader *body.Reader, format format, tally *receipt) (*message, error) {
-	m := &message{ledger: s.ledger, tally: tally, quota: token.SenderOf(r.Context()).Series(), format: format}
+func (s *server) accept(r *http.Request, reader *body.Reader, format format, tally *receipt) (m *message, err error) {
+	m = &message{ledger: s.ledger, tally: tally, quota: token.SenderOf(r.Context()).Series(), format: format}
+	if m.allowed, err = scopeOf(r); err != nil {
+		return m, err
+	}
 	tally.horizon = time.Now().Add(futureMargin).UnixMilli()
 	return m, s.readMessage(reader, m)
 }
@@ -125,7 +129,7 @@ func statusOf(err error) int {
 	switch status {
 	case http.StatusOK:
 		return http.StatusNoContent
-	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType, http.StatusPreconditionRequired:
+	case http.StatusBadRequest, http.StatusForbidden, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType, http.StatusPreconditionRequired:
 		return status
 	default:
 		return http.StatusServiceUnavailable

@@ -58,7 +58,7 @@ func (s *server) readMessage(reader *body.Reader, m *message) error {
 // expand gives m its memory and its content.
 func (s *server) expand(compressed *body.Encoded, m *message) error {
 	m.bodyBytes, m.contentBytes = min(compressed.MaxLen, compressed.DecodedLen), compressed.DecodedLen
-	m.decodingBytes = m.format.decodingBytes(m.contentBytes)
+	m.decodingBytes = m.format.decodingBytes(m.contentBytes) + m.allowed.bytes()
 	pool, work := s.poolFor(compressed, m)
 	if pool == flow.Saving {
 		if err := compressed.ReadAhead(); err != nil {

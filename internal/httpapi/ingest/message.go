@@ -41,6 +41,7 @@ type message struct {
 	tally    *receipt
 	quota    *token.SeriesQuota
 	format   format
+	allowed  writeScope
 	encoding body.Encoding
 	// compressed is empty unless the request can be read again.
 	compressed, content body.Block
@@ -55,8 +56,14 @@ type message struct {
 	given int // series, in the last Read
 }
 
-// open returns a decoder of m's content.
-func (m *message) open(content []byte) (decoder, error) { return m.format.open(content) }
+// open returns a decoder of m's content, which keeps to the sender's scope.
+func (m *message) open(content []byte) (decoder, error) {
+	next, err := m.format.open(content)
+	if err != nil {
+		return nil, err
+	}
+	return m.allowed.apply(next), nil
+}
 
 // saveAll saves all of m, one write after the other. What is refused for good is no error, but counted in m.tally.
 func (m *message) saveAll(ctx context.Context, save saveFunc) error {

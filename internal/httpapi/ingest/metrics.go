@@ -19,6 +19,7 @@ const futureMargin = 10 * time.Minute
 // The reasons for which samples are not saved, beside those of the decoders.
 const (
 	reasonIgnoredText gateway.Reason = "ignored_text"
+	reasonOutOfScope  gateway.Reason = "out_of_scope"
 	reasonConflict    gateway.Reason = "conflict"
 	reasonExpired     gateway.Reason = "expired"
 	reasonOther       gateway.Reason = "other"
@@ -54,7 +55,7 @@ func newMetrics(registerer prometheus.Registerer, log *slog.Logger) *metrics {
 		}),
 	}
 	// An alert on a counter's increase misses its first event unless it starts at 0.
-	for _, reason := range []gateway.Reason{gateway.BadLabels, gateway.Inexact, gateway.Unsupported, reasonConflict, reasonExpired, reasonOther} {
+	for _, reason := range []gateway.Reason{gateway.BadLabels, gateway.Inexact, gateway.Unsupported, reasonOutOfScope, reasonConflict, reasonExpired, reasonOther} {
 		m.unsaved.WithLabelValues(otlpEndpoint, string(reason))
 	}
 	return m

@@ -29,7 +29,7 @@ func (h otlpHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reader := body.NewReader(w, r)
 	encoding, err := otlpEncodingOf(r)
 	format := &otlpRequest{encoding: encoding}
-	if err = cmp.Or(err, params.OfURL(r).RefuseMisplaced()); err == nil {
+	if err = cmp.Or(err, params.OfURL(r).AllowExtraLabels().RefuseMisplaced()); err == nil {
 		err = h.write(r, reader, format, &tally)
 	}
 	if err == nil && tally.leftOut[gateway.Malformed] > 0 { // the points in such a part cannot be counted

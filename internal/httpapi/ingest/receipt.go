@@ -37,19 +37,20 @@ type receipt struct {
 
 // leaveOut counts a decoder's refusal.
 func (r *receipt) leaveOut(err error) {
-	reason := reasonOther
+	reason, samples := reasonOther, 1
 	if refusal, ok := errors.AsType[*gateway.Refusal](err); ok {
-		reason = refusal.Reason
+		reason, samples = refusal.Reason, max(refusal.Samples, 1)
 	}
 	if reason == gateway.Text && r.ignoresText {
 		reason = reasonIgnoredText
 	} else {
 		r.refuse(err)
+		r.refusals += samples - 1
 	}
 	if r.leftOut == nil {
 		r.leftOut = map[gateway.Reason]int{}
 	}
-	r.leftOut[reason]++
+	r.leftOut[reason] += samples
 }
 
 func (r *receipt) refuse(reason error) {

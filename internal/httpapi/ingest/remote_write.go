@@ -28,7 +28,7 @@ func (s *server) serveRemoteWrite(w http.ResponseWriter, r *http.Request, endpoi
 ) {
 	var tally receipt
 	reader, format := body.NewReader(w, r), &remoteWrite{maxSymbols: s.limits.message / bytesPerSymbol}
-	err := cmp.Or(refuse(params.OfURL(r)), format.readVersion(r))
+	err := cmp.Or(refuse(params.OfURL(r).AllowExtraLabels()), format.readVersion(r))
 	if err == nil {
 		err = save(r, reader, format, &tally)
 	}

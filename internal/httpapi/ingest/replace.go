@@ -29,6 +29,9 @@ func (s *server) replace(r *http.Request, reader *body.Reader, format format, ta
 	began := time.Now()
 	m, err := s.accept(r, reader, format, tally)
 	defer m.release()
+	if err == nil {
+		err = m.refuseOutOfScope()
+	}
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ type Form struct {
 	values url.Values
 	// declared has the names that the endpoint has read, and whether each may repeat.
 	declared map[string]bool
+	// unreadable is set if values may lack a parameter of the scope.
+	unreadable error
 
 	ctx    context.Context // of the request
 	ledger *flow.Ledger

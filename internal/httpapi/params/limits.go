@@ -1,6 +1,7 @@
 package params
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -34,16 +35,7 @@ const (
 
 // CheckSelectors applies the limits to selectors that did not come as text. It reserves what that takes.
 func CheckSelectors(ctx context.Context, ledger *flow.Ledger, selectors []selector.Selector) error {
-	var size, matchers int
-	for _, s := range selectors {
-		for _, m := range s {
-			size, matchers = size+len(m.Name)+len(m.Value), matchers+1
-		}
-	}
-	if err := checkSize(len(selectors), size); err != nil {
-		return err
-	}
-	if err := checkMatchers(matchers); err != nil {
+	if err := checkLimits(selector.SizeOf(selectors)); err != nil {
 		return err
 	}
 	_, err := measure(ctx, ledger, selector.Patterns(selectors), 0)
@@ -178,6 +170,10 @@ func (l lexed) checkAsQuery() (int64, error) {
 		return 0, badRequest("the query has more than %d names, numbers and signs", MaxQueryTokens)
 	}
 	return int64(l.tokens) * queryTokenBytes, nil
+}
+
+func checkLimits(size selector.Size) error {
+	return cmp.Or(checkSize(size.Selectors, size.Bytes), checkMatchers(size.Matchers))
 }
 
 func checkSize(selectors, size int) error {

@@ -3,15 +3,32 @@ package params
 import (
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
 )
 
 // An endpoint declares a parameter by reading it. Once it has read them all, and before
 // it does any work, it refuses the rest: its answer would not be what their sender meant.
 
 // OfURL is Read for an endpoint whose body, if it has one, holds no parameters. The Form needs no release.
-func OfURL(r *http.Request) *Form { return &Form{values: r.URL.Query(), ctx: r.Context()} }
+func OfURL(r *http.Request) *Form {
+	values, err := url.ParseQuery(r.URL.RawQuery)
+	f := &Form{values: values, ctx: r.Context()}
+	if err != nil && strings.Contains(r.URL.RawQuery, "extra_") { // a client could spoil the URL, so that its proxy's parameters are lost
+		f.unreadable = badRequest("reading the parameters: %v", err)
+	}
+	return f
+}
+
+// OfURLWithMemory is OfURL for an endpoint that parses selectors, for which the Form reserves memory meanwhile.
+func OfURLWithMemory(r *http.Request, ledger *flow.Ledger) *Form {
+	f := OfURL(r)
+	f.ledger = ledger
+	return f
+}
 
 // Get returns a parameter that may have one value, or "".
 func (f *Form) Get(name string) string {
@@ -53,26 +70,13 @@ var misplaceable = []string{
 	"match[]", "query", "time", "start", "end", "step", "agg", "lookback_delta", "tz", "timeout", "limit",
 	"format", "native_version", "allow_partial", "allow_unconfirmed", "shard_wait", "shards", "skip_shards", "after", "after_time", "through",
 	"continues", "cluster", "thin", "tz_rules", "tz_digest", "cutoff", "match", "lookback", "day", "dry_run",
-	extraLabel, extraFilters, "extra_filters",
+	extraLabel, extraFilters, bareExtraFilters,
 }
 
 // RefuseMisplaced is RefuseUnread for the endpoints of Prometheus's API. It lets the parameters
 // pass that mean nothing in Sluice, since their clients send some for other servers and for proxies.
 func (f *Form) RefuseMisplaced() error {
 	return f.refuse(func(name string) bool { return slices.Contains(misplaceable, name) })
-}
-
-// The parameters with which a proxy narrows what its client may see.
-const extraLabel, extraFilters = "extra_label", "extra_filters[]"
-
-// RefuseScope fails if f has a parameter that narrows the client's scope. To ignore one would show series that a proxy means to hide.
-func (f *Form) RefuseScope() error {
-	for _, name := range []string{extraLabel, extraFilters, "extra_filters"} {
-		if f.values.Has(name) {
-			return badRequest("this endpoint cannot apply %s", name)
-		}
-	}
-	return nil
 }
 
 func (f *Form) refuse(matters func(unread string) bool) error {

@@ -78,13 +78,14 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 	if l.limit, err = limitOf(form); err != nil {
 		return err
 	}
-	if err := cmp.Or(l.coverage.read(form, &req), form.RefuseMisplaced()); err != nil || req.Start > req.End {
+	scope, err := form.Scope()
+	if err := cmp.Or(err, l.coverage.read(form, &req), form.RefuseMisplaced()); err != nil || req.Start > req.End {
 		return err
 	}
 	if err := s.cancelled.Check(r.Header.Get(result.ContinuesHeader)); err != nil {
 		return err
 	}
-	who := query.Client{Address: r.RemoteAddr, Purpose: "listing", Overhead: listBytes + form.Bytes(), Overrides: &l.overrides}
+	who := query.Client{Address: r.RemoteAddr, Scope: scope, Purpose: "listing", Overhead: listBytes + form.Bytes(), Overrides: &l.overrides}
 	return s.withoutMissing(ctx, &l.coverage, l.out, req, func(req stream.Query) error {
 		source, err := s.open(ctx, req, who)
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/query"
@@ -83,7 +84,7 @@ func (s *server) withoutMissing(ctx context.Context, c *coverage, out *respond.C
 func (s *server) missingNow(ctx context.Context, req stream.Query) (shards []int, _ error) {
 	probe := query.CutoffProbe(req.Shards, series.MaxTime)
 	probe.ShardCount, probe.AllowPartial, probe.AllowUnconfirmed, probe.ShardWait = req.ShardCount, true, req.AllowUnconfirmed, 0
-	source, err := s.open(ctx, probe, query.Client{Purpose: "missing shards"})
+	source, err := s.open(ctx, probe, query.Client{Scope: selector.Unlimited(), Purpose: "missing shards"}) // it reads only gaps
 	if err != nil {
 		return nil, err
 	}

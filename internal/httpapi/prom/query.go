@@ -62,7 +62,8 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 		return err
 	}
 	defer cancel()
-	if err := cmp.Or(answer.coverage.read(form, &req), form.RefuseMisplaced()); err != nil {
+	scope, err := form.Scope()
+	if err := cmp.Or(err, answer.coverage.read(form, &req), form.RefuseMisplaced()); err != nil {
 		return err
 	}
 	req.Lookback = cmp.Or(req.Lookback, s.topology.Snapshot().Lookback.Milliseconds())
@@ -70,7 +71,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	if err != nil {
 		return err
 	}
-	who := query.Client{Address: r.RemoteAddr, Purpose: "query", Overhead: answer.bytes() + form.Bytes(), Plan: plan, IsImpatient: true}
+	who := query.Client{Address: r.RemoteAddr, Scope: scope, Purpose: "query", Overhead: answer.bytes() + form.Bytes(), Plan: plan, IsImpatient: true}
 	who.Overrides = &answer.overrides
 	isNow := !answer.isRange && form.Get("time") == ""
 	return s.withoutMissing(ctx, &answer.coverage, answer.out, req, func(req stream.Query) (err error) {

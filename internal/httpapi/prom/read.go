@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -38,12 +39,13 @@ func (s *server) serveRead(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) read(w http.ResponseWriter, r *http.Request, reader *body.Reader, out *respond.Writer) error {
-	form := params.OfURL(r)
-	client := readClient{address: r.RemoteAddr}
+	form := params.OfURLWithMemory(r, s.ledger)
+	scope, err := form.Scope()
+	client := readClient{address: r.RemoteAddr, scope: scope}
 	for _, list := range form.All(externalLabelsParameter) {
 		client.externalLabels = append(client.externalLabels, strings.Split(list, ",")...)
 	}
-	if err := form.RefuseMisplaced(); err != nil {
+	if err := cmp.Or(err, form.RefuseMisplaced()); err != nil {
 		return err
 	}
 	// The reader sets the pace from here on, so the memory may be held for long.
@@ -107,7 +109,7 @@ func (s *server) answer(
 		return nil
 	}
 	// Prometheus's clients ask for all time as a matter of course, and have no use for an error about retention.
-	who := query.Client{Address: client.address, Purpose: "remote read", Overhead: jobBytes + sortedWithoutBytes}
+	who := query.Client{Address: client.address, Scope: client.scope, Purpose: "remote read", Overhead: jobBytes + sortedWithoutBytes}
 	who.Overrides = new(stream.OverrideSet)
 	source, err := s.open.Retained(ctx, s.topology.Snapshot(), req, who)
 	if err != nil {

@@ -30,6 +30,7 @@ func mayBePrometheus(userAgent string, request readproto.Request) bool {
 // A readClient is the sender of a remote read.
 type readClient struct {
 	address         string
+	scope           selector.Scope
 	mayBePrometheus bool
 	// externalLabels is nil unless the URL lists them.
 	externalLabels []string

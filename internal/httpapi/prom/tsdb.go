@@ -70,7 +70,8 @@ func (s *server) countSeries(
 	if form.Get("limit") != "" && (limit < 1 || limit > maxStatsLimit) {
 		badLimit = fault.New(fault.BadRequest, "limit must be from 1 to %d", maxStatsLimit)
 	}
-	if err := cmp.Or(badTimeout, badRange, badLimit, form.RefuseMisplaced()); err != nil {
+	scope, badScope := form.Scope()
+	if err := cmp.Or(badTimeout, badRange, badLimit, badScope, form.RefuseMisplaced()); err != nil {
 		return none, err
 	}
 	tables := min(maxStatsBytes, s.ledger.Size()/statsShare)
@@ -78,7 +79,7 @@ func (s *server) countSeries(
 		return none, err
 	}
 	form.Release()
-	who := query.Client{Address: r.RemoteAddr, Purpose: "cardinality", Overrides: overrides}
+	who := query.Client{Address: r.RemoteAddr, Scope: scope, Purpose: "cardinality", Overrides: overrides}
 	return cardinality.Count(nameReader{ctx, s.open, req, who}, cmp.Or(limit, defaultStatsLimit), tables)
 }
 

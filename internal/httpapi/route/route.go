@@ -13,33 +13,51 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/httpapi/gate"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/link/auth"
+	"kestrelgrid.example/sluice/internal/model/token"
 )
 
 // A Rule says who may call an endpoint, and how the gate treats its connections. The zero Rule is Administer.
 type Rule struct {
 	Access auth.Access
 	Kind   gate.Kind
+	// HoldsScope says that the handler keeps to the client's selector.Scope, or reveals and changes no series.
+	// Any other endpoint refuses a token that is limited to some series, and a proxy's extra_label and extra_filters[].
+	HoldsScope bool
 }
 
 // The rules of the endpoints. Package auth describes each kind of access.
 var (
-	Public = Rule{Access: auth.Public, Kind: gate.Brief}
+	Public = Rule{Access: auth.Public, Kind: gate.Brief, HoldsScope: true}
 	Link   = Rule{Access: auth.Peer, Kind: gate.Link}
-	Read   = Rule{Access: auth.Read, Kind: gate.Read}
-	Write  = Rule{Access: auth.Write, Kind: gate.Write}
+	Read   = Rule{Access: auth.Read, Kind: gate.Read, HoldsScope: true}
+	// ReadAll is Read for an endpoint that speaks of the whole cluster's data, as those for backups do.
+	ReadAll = Rule{Access: auth.Read, Kind: gate.Read}
+	Write   = Rule{Access: auth.Write, Kind: gate.Write, HoldsScope: true}
 	// Greet is for the probes that a writer sends before its samples.
-	Greet      = Rule{Access: auth.Write, Kind: gate.Brief}
-	Withdraw   = Rule{Access: auth.Withdraw, Kind: gate.Brief}
-	Correct    = Rule{Access: auth.Correct, Kind: gate.Write}
+	Greet      = Rule{Access: auth.Write, Kind: gate.Brief, HoldsScope: true}
+	Withdraw   = Rule{Access: auth.Withdraw, Kind: gate.Brief, HoldsScope: true}
+	Correct    = Rule{Access: auth.Correct, Kind: gate.Write, HoldsScope: true}
 	Inspect    = Rule{Access: auth.Inspect, Kind: gate.Brief}
 	Administer = Rule{Access: auth.Administer, Kind: gate.Brief}
 	// Restore is Administer for a request that may last for hours.
 	Restore = Rule{Access: auth.Administer, Kind: gate.Read}
 )
 
+// CheckScope refuses a request with a scope, unless the endpoint holds it. r has passed the guard.
+func (rule Rule) CheckScope(r *http.Request) error {
+	if rule.HoldsScope {
+		return nil
+	}
+	if sender := token.SenderOf(r.Context()); sender.IsLimited() {
+		return fault.New(fault.Unauthorized, "this request is about all series, and the token %s is limited to some; use one without --match", sender.Name())
+	}
+	return params.OfURL(r).RefuseScope()
+}
+
 // MayChange reports whether the endpoint may change data or the cluster.
-func (r Rule) MayChange() bool { return r.Access == auth.Administer || r.Kind == gate.Write }
+func (rule Rule) MayChange() bool { return rule.Access == auth.Administer || rule.Kind == gate.Write }
 
 // A Refuser is a handler whose protocol has its own form for errors. It also answers the requests that are kept from it.
 type Refuser interface {

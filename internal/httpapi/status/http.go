@@ -74,7 +74,7 @@ func (s *Service) serveStatus(w http.ResponseWriter, r *http.Request) {
 
 // serveLineage sends heartbeats, so that an export can tell a wait for silent nodes from a frozen server.
 func (s *Service) serveLineage(w http.ResponseWriter, r *http.Request) {
-	if err := params.OfURL(r).RefuseUnread(); err != nil {
+	if err := params.OfURL(r).AllowScope().RefuseUnread(); err != nil {
 		respond.Error(w, err)
 		return
 	}

@@ -11,15 +11,16 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/httpapi/route"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query"
 )
 
 func (s *server) registerInventory(mux *route.Mux) {
-	mux.HandleFunc("POST "+task.ShapePath, route.Read, s.serveInventory(s.shape))
-	mux.HandleFunc("POST "+task.OccupiedPath, route.Read, s.serveInventory(s.occupied))
-	mux.HandleFunc("POST "+task.TalliesPath, route.Read, s.serveInventory(s.tallies))
+	mux.HandleFunc("POST "+task.ShapePath, route.ReadAll, s.serveInventory(s.shape))
+	mux.HandleFunc("POST "+task.OccupiedPath, route.ReadAll, s.serveInventory(s.occupied))
+	mux.HandleFunc("POST "+task.TalliesPath, route.ReadAll, s.serveInventory(s.tallies))
 }
 
 func (s *server) serveInventory(answer func(context.Context, stream.Query, query.Client) (any, error)) http.HandlerFunc {
@@ -36,7 +37,7 @@ func (s *server) serveInventory(answer func(context.Context, stream.Query, query
 		if plan != nil || req.AllowPartial || !req.After.IsZero() || len(req.Through) > 0 {
 			return fault.New(fault.BadRequest, "%s takes no step, no range of keys and no allow_partial", r.URL.Path)
 		}
-		who := query.Client{Address: r.RemoteAddr, Purpose: "backup"}
+		who := query.Client{Address: r.RemoteAddr, Scope: selector.Unlimited(), Purpose: "backup"} // the route refuses any other
 		return export.AnswerJSON(w, r, func() (any, error) { return answer(r.Context(), req, who) })
 	})
 }

@@ -3,6 +3,7 @@
 package task
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/write"
@@ -29,8 +31,10 @@ import (
 
 // The calls between nodes, which carry the messages of the paths. A change of encoding needs a new name.
 const (
-	offerCall   = "task.offer" // task.Search → task.Worker
-	runCall     = "task.run"
+	offerCall = "task.offer" // task.Search → task.Worker
+	runCall   = "task.run"
+	// scopedCall is runCall for a task with a Scope. A worker of release 94bc2de8 would drop that field, and write every series.
+	scopedCall  = "task.run.scoped"
 	restoreCall = "task.restore"
 	pollCall    = "task.poll"
 )
@@ -38,7 +42,7 @@ const (
 // poolOf returns where a call's message is kept until its answer. A task's stays for minutes, so it
 // must leave Forms to the polls that keep the task alive, and to other clients' parameters.
 func poolOf(method string) flow.Pool {
-	if method == runCall || method == restoreCall {
+	if method == runCall || method == scopedCall || method == restoreCall {
 		return flow.Overdraft
 	}
 	return flow.Forms
@@ -77,7 +81,7 @@ func Register(mux *route.Mux, config Config) {
 	}
 	s.registerInventory(mux)
 	for path, rule := range map[string]route.Rule{task.WorkersPath: route.Read, task.RestoreWorkersPath: route.Administer} {
-		mux.HandleFunc("POST "+path, rule, s.serve(native.HeartbeatInterval, offerCall, func(r *http.Request, worker string, message []byte) ([]byte, error) {
+		mux.HandleFunc("POST "+path, rule, s.serve(native.HeartbeatInterval, offerCall, func(r *http.Request, _ selector.Scope, worker string, message []byte) ([]byte, error) {
 			return s.findWorkers(r.Context(), worker, message)
 		}))
 	}
@@ -86,7 +90,7 @@ func Register(mux *route.Mux, config Config) {
 		if method == restoreCall {
 			rule = route.Restore
 		}
-		mux.HandleFunc("POST "+path, rule, s.serve(task.HeartbeatInterval, method, func(r *http.Request, worker string, message []byte) ([]byte, error) {
+		mux.HandleFunc("POST "+path, rule, s.serve(task.HeartbeatInterval, method, func(r *http.Request, scope selector.Scope, worker string, message []byte) ([]byte, error) {
 			ctx, to := r.Context(), s.Topology.Snapshot().Node(worker)
 			if to == nil || to.Role == topology.Storage {
 				return nil, fault.New(fault.Unavailable, "%s knows no query server %.100q", s.Self.Name, worker)
@@ -102,7 +106,14 @@ func Register(mux *route.Mux, config Config) {
 			if method == restoreCall {
 				s.noteReplacement(r, message)
 			}
-			answer, err := s.call(ctx, to, method, message)
+			call := method
+			if method != pollCall && scope.IsLimited() {
+				if method == restoreCall {
+					return nil, errScopedDay
+				}
+				call, message = scopedCall, withField(message, "scope", scope.Texts())
+			}
+			answer, err := s.call(ctx, to, call, message)
 			if method == runCall && err != nil && ctx.Err() != nil && !to.Is(s.Self) {
 				s.abandon(to, message)
 			}
@@ -113,7 +124,7 @@ func Register(mux *route.Mux, config Config) {
 
 // serve returns the handler of a path whose answer comes from ask.
 func (s *server) serve(heartbeats time.Duration, method string,
-	ask func(r *http.Request, worker string, message []byte) ([]byte, error),
+	ask func(r *http.Request, scope selector.Scope, worker string, message []byte) ([]byte, error),
 ) http.HandlerFunc {
 	return respond.OrError(func(w http.ResponseWriter, r *http.Request) error {
 		form, err := params.ReadUpTo(maxFormBytes, w, r, s.Ledger)
@@ -122,11 +133,12 @@ func (s *server) serve(heartbeats time.Duration, method string,
 		}
 		defer form.Release()
 		worker, message := form.Get(task.ServerField), form.Get(task.MessageField)
-		if err := form.RefuseUnread(); err != nil {
+		scope, err := form.Scope()
+		if err := cmp.Or(err, form.RefuseUnread()); err != nil {
 			return err
 		}
 		form.Release() // only the message stays, and a copy to send
-		memory, err := s.Ledger.Reserve(poolOf(method), answerBytes+2*int64(len(message)+len(worker)))
+		memory, err := s.Ledger.Reserve(poolOf(method), answerBytes+2*int64(len(message)+len(worker)+len(scope.String())))
 		if err != nil {
 			return err
 		}
@@ -134,7 +146,7 @@ func (s *server) serve(heartbeats time.Duration, method string,
 		var excess *flow.Reservation
 		defer func() { excess.Release() }()
 		return export.AnswerJSONEvery(heartbeats, w, r, func() (any, error) {
-			answer, err := ask(r, worker, []byte(message))
+			answer, err := ask(r, scope, worker, []byte(message))
 			// An outcome with gaps can be much larger than that, and the encoder copies it.
 			excess = s.Ledger.Charge(flow.Background, max(0, 2*int64(len(answer))-answerBytes))
 			return json.RawMessage(answer), err

@@ -48,8 +48,9 @@ func newServer(config Config) *server {
 	}
 	s.calls = map[string]transport.CallHandler{
 		offerCall:   inJSON(s.Ledger, offerCall, s.offer),
-		runCall:     inJSON(s.Ledger, runCall, s.runReading),
-		restoreCall: inJSON(s.Ledger, restoreCall, s.run),
+		runCall:     inJSON(s.Ledger, runCall, unscoped(s.runReading)),
+		scopedCall:  inJSON(s.Ledger, scopedCall, s.runScoped),
+		restoreCall: inJSON(s.Ledger, restoreCall, unscoped(s.run)),
 		pollCall:    inJSON(s.Ledger, pollCall, s.poll),
 	}
 	factory := promauto.With(config.Metrics)
@@ -105,6 +106,27 @@ func (s *server) poll(ctx context.Context, _ *topology.Node, poll task.Poll) (ta
 	return s.worker.Poll(ctx, poll), nil
 }
 
+// A runner does a task.
+type runner = func(context.Context, *topology.Node, task.Task) (task.Outcome, error)
+
+// unscoped refuses a Scope that the driver has put into its task, since the root has not checked that.
+func unscoped(run runner) runner {
+	return func(ctx context.Context, root *topology.Node, t task.Task) (task.Outcome, error) {
+		if len(t.Scope) > 0 {
+			return task.Outcome{}, fault.New(fault.BadRequest, "only a root may give a task its scope")
+		}
+		return run(ctx, root, t)
+	}
+}
+
+// runScoped is runReading for a task to which the root has added a Scope.
+func (s *server) runScoped(ctx context.Context, root *topology.Node, t task.Task) (task.Outcome, error) {
+	if len(t.Scope) == 0 {
+		return task.Outcome{}, fault.New(fault.BadRequest, "the task has lost its scope")
+	}
+	return s.runReading(ctx, root, t)
+}
+
 // runReading is run for a client that need only have the right to read.
 func (s *server) runReading(ctx context.Context, root *topology.Node, t task.Task) (task.Outcome, error) {
 	if t.Day != nil && t.Day.Action.Saves() {
@@ -155,11 +177,12 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 	}
 	defer form.Release()
 	req, plan, err := form.ExportPlan(s.Topology, t.ShardCount)
-	if err := cmp.Or(err, form.RefuseUnread()); err != nil {
+	scope, badScope := scopeOf(t, form)
+	if err := cmp.Or(err, badScope, form.RefuseUnread()); err != nil {
 		return task.Outcome{}, err
 	}
 	who := query.Client{
-		Address: "through " + root.Name, Purpose: fmt.Sprintf("in-cluster export, %.64s", t.Name),
+		Address: "through " + root.Name, Scope: scope, Purpose: fmt.Sprintf("in-cluster export, %.64s", t.Name),
 		Job: fmt.Sprintf("%.64s", t.Job), Plan: plan, Task: true, TaskID: t.ID, TaskRoot: root, Overrides: new(stream.OverrideSet),
 	}
 	who.Token = fmt.Sprintf("%.64s", t.Token)

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -37,7 +38,7 @@ func TestATaskMayBeLargerThanAnExportsParameters(t *testing.T) {
 	r := httptest.NewRequest(http.MethodPost, "/", strings.NewReader("message="+strings.Repeat("%5C%5Cu0001", 4*30<<10)))
 	r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	w := httptest.NewRecorder()
-	s.serve(time.Minute, runCall, func(*http.Request, string, []byte) ([]byte, error) { return []byte("{}"), nil })(w, r)
+	s.serve(time.Minute, runCall, func(*http.Request, selector.Scope, string, []byte) ([]byte, error) { return []byte("{}"), nil })(w, r)
 	if w.Code != http.StatusOK {
 		t.Errorf("got %d %s", w.Code, w.Body)
 	}
@@ -60,7 +61,7 @@ func TestALargeAnswerIsReservedUntilItIsPassedOn(t *testing.T) {
 	s := newServer(Config{Topology: topology.Hold(new(topology.Topology)), Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Metrics: prometheus.NewRegistry()})
 	answer := []byte(`"` + strings.Repeat("a", 1<<20) + `"`)
 	w := &ledgerWatcher{ResponseWriter: httptest.NewRecorder(), ledger: s.Ledger}
-	s.serve(time.Minute, runCall, func(*http.Request, string, []byte) ([]byte, error) { return answer, nil })(w, httptest.NewRequest(http.MethodPost, "/", nil))
+	s.serve(time.Minute, runCall, func(*http.Request, selector.Scope, string, []byte) ([]byte, error) { return answer, nil })(w, httptest.NewRequest(http.MethodPost, "/", nil))
 	if w.reserved < int64(len(answer)) || s.Ledger.Reserved() != 0 {
 		t.Errorf("%d bytes are reserved for an answer of %d, and %d after it", w.reserved, len(answer), s.Ledger.Reserved())
 	}

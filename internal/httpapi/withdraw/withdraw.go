@@ -22,7 +22,7 @@ const maxBodyBytes = 1 << 10
 // Register adds the endpoint to mux.
 func Register(mux *route.Mux, coordinator *write.Coordinator) {
 	mux.Handle("POST "+writeproto.WithdrawPath, route.Withdraw, respond.OrError(func(w http.ResponseWriter, r *http.Request) error {
-		if err := params.OfURL(r).RefuseUnread(); err != nil {
+		if err := params.OfURL(r).AllowScope().RefuseUnread(); err != nil {
 			return err
 		}
 		var body writeproto.Withdrawal

@@ -21,25 +21,34 @@ func Parse(texts ...string) ([]Selector, error) {
 		if text == Everything {
 			continue
 		}
-		d := disguise(text)
-		matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(d.text)
-		needsLabel := false
-		if err == nil {
-			needsLabel, err = d.restore(matchers, posrange.PositionRange{End: posrange.Pos(len(text))})
-		}
+		matchers, needsLabel, err := parse(text)
 		if err != nil {
-			return nil, fault.New(fault.BadRequest, "selector %.200q: %.1000v", text, err)
+			return nil, err
 		}
 		if !needsLabel {
 			return nil,
 				fault.New(fault.BadRequest, "selector %.200q needs a matcher that refuses the empty string", text)
 		}
-		selectors[i] = make(Selector, len(matchers))
-		for j, m := range matchers {
-			selectors[i][j] = Matcher{m.Type, m.Name, m.Value}
-		}
+		selectors[i] = matchers
 	}
 	return selectors, nil
+}
+
+// parse reads one selector, and reports whether any of its matchers refuses the empty string.
+func parse(text string) (s Selector, needsLabel bool, _ error) {
+	d := disguise(text)
+	matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(d.text)
+	if err == nil {
+		needsLabel, err = d.restore(matchers, posrange.PositionRange{End: posrange.Pos(len(text))})
+	}
+	if err != nil {
+		return nil, false, fault.New(fault.BadRequest, "selector %.200q: %.1000v", text, err)
+	}
+	s = make(Selector, len(matchers))
+	for i, m := range matchers {
+		s[i] = Matcher{m.Type, m.Name, m.Value}
+	}
+	return s, needsLabel, nil
 }
 
 // ParseExpr is p.ParseExpr, but compiles no regular expression. So the result's matchers can be read, but not run.

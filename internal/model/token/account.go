@@ -2,8 +2,11 @@ package token
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/model/selector"
 )
 
 // An Account counts what a token does on one node, and holds it to its limits. Any goroutine may use it.
@@ -12,6 +15,10 @@ type Account struct {
 	// valid ends when the token is revoked.
 	valid  context.Context
 	revoke context.CancelCauseFunc
+
+	// A token's rights never change.
+	scope  selector.Scope
+	filter func() selector.Filter
 
 	Exports, Edits atomic.Int64
 	// Changes counts the running requests that may change data or the cluster.
@@ -26,6 +33,11 @@ func newAccount(t Token) *Account {
 	a.valid, a.revoke = context.WithCancelCause(context.Background())
 	a.series.token, a.series.origin = &a.token, time.Now()
 	a.queries.token, a.queries.jobs = &a.token, map[string][]*place{}
+	a.scope, _ = t.Rights.Scope() // it has been validated, and would otherwise allow nothing
+	a.filter = sync.OnceValue(func() selector.Filter {
+		filter, _ := a.scope.Filter() // likewise
+		return filter
+	})
 	a.update(t)
 	return a
 }
@@ -54,6 +66,25 @@ func (a *Account) Hash() Hash {
 
 // Rights returns what the token allows.
 func (a *Account) Rights() Rights { return a.token.Load().Rights }
+
+// IsLimited reports whether the token is for some series only. A nil account is not.
+func (a *Account) IsLimited() bool { return a != nil && a.Rights().IsLimited() }
+
+// Scope returns the series that exist for the token. For a nil account, that is all.
+func (a *Account) Scope() selector.Scope {
+	if a == nil {
+		return selector.Unlimited()
+	}
+	return a.scope
+}
+
+// Filter picks the series in the Scope of a limited token. It is nil for any other.
+func (a *Account) Filter() selector.Filter {
+	if !a.IsLimited() {
+		return nil
+	}
+	return a.filter()
+}
 
 // Revoked returns fault.Unauthorized once the node has heard that the token is revoked.
 func (a *Account) Revoked() error { return context.Cause(a.valid) }

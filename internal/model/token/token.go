@@ -7,37 +7,11 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 )
-
-// A Right is something that a token allows.
-type Right string
-
-// The rights. Correct replaces samples, but deletes none. Admin includes all others.
-const (
-	Read    Right = "read"
-	Write   Right = "write"
-	Correct Right = "correct"
-	Admin   Right = "admin"
-)
-
-// Rights are all that a token allows.
-type Rights []Right
-
-// Allow reports whether a request that needs a right may pass.
-func (r Rights) Allow(need Right) bool { return slices.Contains(r, need) || slices.Contains(r, Admin) }
-
-func (r Rights) String() string {
-	names := make([]string, len(r))
-	for i, right := range r {
-		names[i] = string(right)
-	}
-	return strings.Join(names, ",")
-}
 
 // ErrUnknown refuses a secret that the cluster has never had.
 var ErrUnknown = fault.New(fault.Unauthorized, "this cluster does not know that token")
@@ -98,20 +72,17 @@ func (t Token) IsRevoked() bool { return !t.Revoked.IsZero() }
 
 // Validate returns fault.BadRequest unless the token may be added.
 func (t Token) Validate() error {
-	isUnknown := func(r Right) bool { return !slices.Contains(Rights{Read, Write, Correct, Admin}, r) }
 	switch {
 	case IsNamed(t.Name): // the message must not repeat it
 		return fault.New(fault.BadRequest, "a token's name must not begin with %s, as its secret does", secretPrefix)
 	case !validName.MatchString(t.Name):
 		return fault.New(fault.BadRequest, "a token's name is a letter or digit, and then up to 62 of those or of . _ @ -, not %.80q", t.Name)
-	case len(t.Rights) == 0 || slices.ContainsFunc(t.Rights, isUnknown):
-		return fault.New(fault.BadRequest, "the rights are read, write, correct and admin, not %.80q", t.Rights)
 	case t.MaxNewSeries < 0 || t.MaxExports < 0:
 		return fault.New(fault.BadRequest, "a limit cannot be negative")
 	case !t.Hash.IsValid():
 		return fault.New(fault.BadRequest, "a token needs its secret's SHA-256, in lower-case hex")
 	}
-	return nil
+	return t.Rights.validate()
 }
 
 // compareVersions orders two records of one secret, so that all nodes agree which counts. A revocation beats all else.
