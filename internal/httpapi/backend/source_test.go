@@ -7,10 +7,12 @@ import (
 	"io"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/query"
 )
 
 // A nameSource has a frame for each of its strings, with a Name record for each letter.
@@ -74,7 +76,7 @@ func TestRecordsEnds(t *testing.T) {
 }
 
 func TestAQueryWithoutAScopeIsRefused(t *testing.T) {
-	if _, err := EngineOpener(nil)(t.Context(), stream.Query{}, query.Client{}); !errors.Is(err, errNoScope) {
+	if _, err := backend.EngineOpener(nil)(t.Context(), stream.Query{}, query.Client{}); !fault.Is(err, fault.Internal) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -28,6 +28,8 @@ type receipt struct {
 	leftOut map[gateway.Reason]int
 	// ignoresText is the sender's word that text is no reason for an error.
 	ignoresText bool
+	// listsAllBelow repeats the first reason below the first line, where `sluice import` looks for reasons.
+	listsAllBelow bool
 
 	// future counts the samples that lie beyond horizon, and firstFuture describes one.
 	future      int
@@ -92,6 +94,9 @@ func (r *receipt) err() error {
 		return nil
 	}
 	reasons := strings.Join(r.reasons, "\n")
+	if r.listsAllBelow {
+		reasons = r.reasons[0] + "\n" + reasons
+	}
 	if more := r.refusals - len(r.reasons); more > 0 {
 		reasons += fmt.Sprintf("\nand %d more", more)
 	}

@@ -26,7 +26,7 @@ func (s *server) serveWrite(w http.ResponseWriter, r *http.Request) {
 func (s *server) serveRemoteWrite(w http.ResponseWriter, r *http.Request, endpoint string,
 	refuse func(*params.Form) error, save func(*http.Request, *body.Reader, format, *receipt) error,
 ) {
-	var tally receipt
+	tally := receipt{listsAllBelow: true}
 	reader, format := body.NewReader(w, r), &remoteWrite{maxSymbols: s.limits.message / bytesPerSymbol}
 	err := cmp.Or(refuse(params.OfURL(r).AllowExtraLabels()), format.readVersion(r))
 	if err == nil {

@@ -167,7 +167,7 @@ func TestNoClientWidensAScope(t *testing.T) {
 	if metrics := r.send(secret, r.URL+"/metrics", nil).Text; strings.Contains(metrics, `token="north"`) {
 		t.Error("a limited token sees the names of tokens")
 	}
-	r.as(secret, "backup", "--out", filepath.Join(t.TempDir(), "backup")).Exited(1, "limited to some")
+	r.as(secret, "backup", "--to", filepath.Join(t.TempDir(), "backup")).Exited(1, "limited to some")
 	r.as(r.admin, "token", "add", "boss", "--can", "admin", "--match", north).Exited(2, "cannot have the right admin")
 	r.as(r.admin, "token", "add", "typo", "--can", "read", "--match", "").Exited(2, "selector")
 }
@@ -240,5 +240,5 @@ func TestCommandsWorkInAScope(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "south.csv")
 	r.must(os.WriteFile(file, []byte("__name__,region,timestamp,value\nlate,south,2026-02-01T00:00:00Z,1\n"), 0o600))
 	r.as(secret, "import", file).Exited(1, "may not write")
-	r.as(secret, "import", "--replace", file).Exited(1, "nothing was replaced")
+	r.as(secret, "import", "--replace", "--new-series", file).Exited(1, "nothing was replaced")
 }

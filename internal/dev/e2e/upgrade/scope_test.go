@@ -13,7 +13,7 @@ import (
 
 func TestNoNodeOfTheLastReleaseServesALimitedToken(t *testing.T) {
 	t.Parallel()
-	c := e2e.Up(t, "--secure", "--shards", "1", "--leaves", "0", "--mids", "0", "--roots", "2", "--synthetic-series", "100")
+	c := e2e.Up(t, "--secure", "--shards", "1", "--leaves", "0", "--mids", "0", "--roots", "2", "--workers", "0", "--synthetic-series", "100")
 	admin, err := os.ReadFile(filepath.Join(c.State().Credentials, "admin.token"))
 	must(t, err)
 	token := func(root string, args ...string) e2e.Outcome {
