@@ -130,25 +130,32 @@ func (r *runner) check() *cobra.Command {
 		servers []string
 	)
 	cmd := r.remoteCommand("check", "Check that a cluster elsewhere holds exactly what `send` wrote", &s,
-		func(cmd *cobra.Command) error { return r.printRun(cmd)(s.Check(cmd.Context(), servers)) })
+		func(cmd *cobra.Command) error {
+			return r.printRun(cmd)(s.Check(cmd.Context(), servers, r.config.Match))
+		})
 	cmd.Flags().StringArrayVar(&servers, "server", nil, "`URL` of a query server; may repeat")
 	return cmd
 }
 
 func (r *runner) ask() *cobra.Command {
 	var (
-		s               bench.Remote
-		servers         []string
-		pause, duration time.Duration
+		s        bench.Remote
+		servers  []string
+		asking   bench.Asking
+		duration time.Duration
 	)
 	cmd := r.remoteCommand("ask", "Time queries for one device's last hour of what `send` wrote", &s,
 		func(cmd *cobra.Command) error {
+			if err := require(asking.Clients > 0, "--clients must be 1 or more"); err != nil {
+				return err
+			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), duration)
 			defer cancel()
-			return r.printRun(cmd)(s.Ask(ctx, servers, pause))
+			return r.printRun(cmd)(s.Ask(ctx, servers, asking))
 		})
 	cmd.Flags().StringArrayVar(&servers, "server", nil, "`URL` of a query server; may repeat")
-	cmd.Flags().DurationVar(&pause, "pause", 200*time.Millisecond, "time between queries")
+	cmd.Flags().IntVar(&asking.Clients, "clients", 1, "number of clients that ask at once")
+	cmd.Flags().DurationVar(&asking.Pause, "pause", 200*time.Millisecond, "time between a client's queries")
 	cmd.Flags().DurationVar(&duration, "duration", time.Minute, "how long to go on, unless interrupted")
 	return withWaitLog(cmd, &s.Traffic)
 }

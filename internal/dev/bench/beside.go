@@ -32,7 +32,7 @@ func (n *Night) timeBeside(ctx context.Context, r *Rig) (f Figures, _ error) {
 	)
 	asking, stopAsking := context.WithCancel(ctx)
 	asker.Go(func() (err error) {
-		queries, err = askForDevices(asking, r.client, data.during(n.Fill.wholeFrom(), n.Fill.Until), queryPause, nil)
+		queries, err = Asking{Clients: 1, Pause: queryPause}.forDevices(asking, r.client, data.during(n.Fill.wholeFrom(), n.Fill.Until), nil)
 		return err
 	})
 	stopSending := s.keepSending(ctx, from+1, cmp.Or(n.Rate, s.realRate()))

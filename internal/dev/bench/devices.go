@@ -136,27 +136,38 @@ func (d Devices) ask(ctx context.Context, r *Rig, devices []*device, clients int
 	return slices.Concat(times...), err
 }
 
-// askForDevices queries the end of data for one device after another, with pauses, until ctx ends. It checks every answer.
-func askForDevices(ctx context.Context, client *fetch.Client, data *dataset, pause time.Duration, log io.Writer) (_ *sending, err error) {
-	const asked = 100
+// Asking says how many clients query one device after another, and how long each pauses in between.
+type Asking struct {
+	Clients int
+	Pause   time.Duration
+}
+
+// forDevices queries the end of data until ctx ends. It checks every answer.
+func (a Asking) forDevices(ctx context.Context, client *fetch.Client, data *dataset, log io.Writer) (*sending, error) {
+	const devicesForEachClient = 100
 	d := Devices{Endpoint: "export"}
-	devices := d.list(data, asked, rand.New(rand.NewPCG(data.config.Seed, 0)))
+	devices := d.list(data, int64(devicesForEachClient*a.Clients), rand.New(rand.NewPCG(data.config.Seed, 0)))
 	record, waits := &sending{began: time.Now()}, startWaitLog(ctx, log)
-	defer func() { err = errors.Join(err, waits.close()) }()
-	var answer bytes.Buffer
-	for i := 0; timing.Sleep(ctx, pause); i++ {
-		device, began := devices[i%len(devices)], time.Now()
-		if err := readAnswer(context.WithoutCancel(ctx), client, device.request, &answer); err != nil {
-			waits.failed()
-			return nil, err
-		}
-		record.add(began, began, 0, 0)
-		waits.answered(began, 1)
-		if err := d.check(device, answer.Bytes()); err != nil {
-			return nil, err
-		}
+	clients, ctx := errgroup.WithContext(ctx)
+	for first := range a.Clients {
+		clients.Go(func() error {
+			var answer bytes.Buffer
+			for i := first; timing.Sleep(ctx, a.Pause); i += a.Clients {
+				device, began := devices[i%len(devices)], time.Now()
+				if err := readAnswer(context.WithoutCancel(ctx), client, device.request, &answer); err != nil {
+					waits.failed()
+					return err
+				}
+				record.add(began, began, 0, 0)
+				waits.answered(began, 1)
+				if err := d.check(device, answer.Bytes()); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
-	return record, nil
+	return record, errors.Join(clients.Wait(), waits.close())
 }
 
 func readAnswer(ctx context.Context, client *fetch.Client, request fetch.Request, into *bytes.Buffer) error {

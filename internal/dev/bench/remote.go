@@ -83,15 +83,18 @@ func (r Remote) Backfill(ctx context.Context, servers []string, stride int64) (F
 	return f, err
 }
 
-// Check exports the minutes, and fails unless the cluster holds exactly what all parts have sent.
-func (r Remote) Check(ctx context.Context, servers []string) (Figures, error) {
+// Check exports the minutes, and fails unless the cluster holds exactly what all parts have sent. No match means every series.
+func (r Remote) Check(ctx context.Context, servers, match []string) (Figures, error) {
 	client, err := fetch.New(fetch.Config{Servers: servers})
 	if err != nil {
 		return nil, err
 	}
 	defer client.Close()
 	data := r.dataset().during(r.From, r.To)
-	query := fetch.Query{Match: data.all(), Start: data.start, End: data.end}
+	if len(match) == 0 {
+		match = data.all()
+	}
+	query := fetch.Query{Match: match, Start: data.start, End: data.end}
 	got, err := export.Run(ctx, export.Job{Client: client, Query: query, Format: "none"})
 	if err != nil {
 		return nil, err
@@ -106,18 +109,19 @@ func (r Remote) Check(ctx context.Context, servers []string) (Figures, error) {
 	return f, check("the export of what was written", got.Totals, want)
 }
 
-// Ask queries the last hour of one device after another, with pauses, until ctx ends. It checks every answer.
-func (r Remote) Ask(ctx context.Context, servers []string, pause time.Duration) (f Figures, err error) {
+// Ask queries the last hour of one device after another, until ctx ends. It checks every answer.
+func (r Remote) Ask(ctx context.Context, servers []string, asking Asking) (f Figures, err error) {
 	client, err := fetch.New(fetch.Config{Servers: servers})
 	if err != nil {
 		return nil, err
 	}
 	defer client.Close()
-	record, err := askForDevices(ctx, client, r.dataset().during(r.From, r.To), pause, r.WaitLog)
+	record, err := asking.forDevices(ctx, client, r.dataset().during(r.From, r.To), r.WaitLog)
 	if err != nil {
 		return nil, err
 	}
 	f.add("queries", float64(len(record.requests)))
+	f.add("queries_per_second", float64(len(record.requests))/time.Since(record.began).Seconds())
 	f.addSpread("query", timesOf(record.requests, sentRequest.wait))
 	return f, nil
 }
