@@ -36,7 +36,19 @@ func newPlacerClient(n *node) *placer.Client {
 	placers := &placer.Client{Topology: n.topology, Network: n.network, Tokens: n.guard.Tokens}
 	placers.OnMove = func(names []string) { dir.JotNote(placersNote, names) }
 	placers.Remember(datadir.ReadNote[[]string](dir, placersNote))
+	n.network.Favor(func() []*topology.Node { return append(placers.Known(), n.fellowReplicas()...) })
 	return placers
+}
+
+// fellowReplicas returns those of the shard in which this node has a seat, if it has one.
+func (n *node) fellowReplicas() []*topology.Node {
+	t := n.topology.Snapshot()
+	self := t.Node(n.Self.Name)
+	if self == nil || self.IsSpare() {
+		return nil
+	}
+	replicas := t.Replicas(self.Shard)
+	return replicas[:]
 }
 
 // A tenancy is what every storage node does, with or without a replica: it helps to keep the map, serves as a notary,

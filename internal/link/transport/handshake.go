@@ -138,7 +138,7 @@ func (l *link) dial(join bool) (_ net.Conn, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	keep := closeWith(ctx, conn)
 
 	began := time.Now()
 	greeting, _ := json.Marshal(hello{ // plain fields always marshal
@@ -150,7 +150,7 @@ func (l *link) dial(join bool) (_ net.Conn, err error) {
 	if err = writeHello(conn, 0, greeting); err == nil {
 		version, refusal, err = readHello(conn)
 	}
-	switch {
+	switch err = cmp.Or(keep(), err); {
 	case err != nil:
 	case version == 0: // an earlier release's own words would not say what to do
 		err = incompatible(l.peer.Name, n.cfg.Self.Name)
@@ -168,6 +168,18 @@ func (l *link) dial(join bool) (_ net.Conn, err error) {
 	return conn, nil
 }
 
+// closeWith closes conn when ctx ends, unless keep is called first. If keep fails, another goroutine may be closing conn
+// at this moment, and nothing but Close may touch it any more, even if its handshake has succeeded.
+func closeWith(ctx context.Context, conn net.Conn) (keep func() error) {
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	return func() error {
+		if !stop() {
+			return net.ErrClosed
+		}
+		return nil
+	}
+}
+
 func (n *Network) dialHTTP(ctx context.Context, to *topology.Node) (net.Conn, error) {
 	// Links have their own keepalive, which runs only while they are in use.
 	address := n.Address(to)
@@ -175,14 +187,13 @@ func (n *Network) dialHTTP(ctx context.Context, to *topology.Node) (net.Conn, er
 	if err != nil {
 		return nil, err
 	}
-	raw := conn
-	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
+	raw, keep := conn, closeWith(ctx, conn)
 	if n.cfg.TLS == nil {
 		err = upgrade(conn, address, n.keyHeader(to))
 	} else {
 		conn, err = upgradeSecurely(conn, address, n.cfg.TLS().Clone())
 	}
-	if err != nil {
+	if err = cmp.Or(keep(), err); err != nil {
 		_ = raw.Close()
 		return nil, err
 	}
@@ -252,25 +263,29 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // Accept serves a connection that another node dialled, until it breaks.
 func (n *Network) Accept(conn net.Conn) {
-	timeout := time.AfterFunc(handshakeTimeout, func() { _ = conn.Close() })
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	defer cancel()
+	keep := closeWith(ctx, conn)
 	var h hello
 	_, greeting, err := readHello(conn)
 	if err == nil {
 		err = json.Unmarshal(greeting, &h)
 	}
 	if err != nil {
-		timeout.Stop()
 		_ = conn.Close()
 		return
 	}
 	l, refusal := n.admit(h)
 	_ = writeHello(conn, supported.agree(h.Versions), encodeError(refusal, "")) // a failure shows at the first read
-	timeout.Stop()
 	if refusal != nil {
 		if !fault.Is(refusal, fault.MemoryBudget) { // writers ask again many times a second
 			n.cfg.Log.Warn("refused a link", "from", h.From, "error", refusal)
 		}
 		_ = conn.Close()
+		return
+	}
+	if err := keep(); err != nil {
+		l.fail(err)
 		return
 	}
 	l.serve(conn, !h.Join)
@@ -285,6 +300,7 @@ func (n *Network) admit(h hello) (*link, error) {
 		return nil, fault.New(fault.Unavailable, "topology mismatch: %s expects %+v, but this is %+v",
 			h.From, h.To, self)
 	}
+	isFavored := n.isFavored(h.From)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	l := n.accepted[h.Token]
@@ -303,8 +319,8 @@ func (n *Network) admit(h hello) (*link, error) {
 		delete(n.roots, h.Token)
 	})
 	l.version, l.called = supported.agree(h.Versions), h.Calls
-	if h.Calls && len(n.accepted) >= n.keptLinks() {
-		if err := l.rent(); err != nil {
+	if h.Calls && !isFavored && len(n.accepted) >= n.keptLinks() {
+		if err := l.rentAccepted(); err != nil {
 			return nil, err
 		}
 		l.send(kindRented, 0, 0, 0)

@@ -48,6 +48,7 @@ type Network struct {
 	limiter    *inflight.Limiter
 	foreground priority.Foreground
 	onAnswer   atomic.Pointer[func(Answer)]
+	favored    atomic.Pointer[func() []*topology.Node]
 
 	mu       sync.Mutex
 	closed   bool

@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"slices"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -20,6 +22,27 @@ const (
 
 func (n *Network) keptLinks() int {
 	return int(max(n.cfg.Self.Memory, topology.MinMemory) / linkShare / linkBytes)
+}
+
+// Favor names the nodes that this one cannot work without, which must be few. Their links are accepted however many others there are.
+func (n *Network) Favor(nodes func() []*topology.Node) { n.favored.Store(&nodes) }
+
+// isFavored must not be called under the network's lock.
+func (n *Network) isFavored(name string) bool {
+	nodes := n.favored.Load()
+	return nodes != nil && slices.ContainsFunc((*nodes)(), func(node *topology.Node) bool { return node.Name == name })
+}
+
+// rentAccepted pays for a link beyond the share that another node has dialled. It needs the network's lock.
+//
+// Such links take at most a third of the memory for calls. When all nodes start at once, thousands wait for the map,
+// and its keeper can answer them only by calls of its own.
+func (l *link) rentAccepted() error {
+	n := l.network
+	if rented := len(n.accepted) - n.keptLinks(); int64(rented)*linkBytes >= n.cfg.Ledger.Limit(flow.Calls)/3 {
+		return fault.New(fault.MemoryBudget, "it has no room for more than %d links; retry later, or raise its memory", len(n.accepted))
+	}
+	return l.rent()
 }
 
 // MayKeep reports whether so many dialled links fit the node's share.

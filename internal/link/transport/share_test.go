@@ -139,3 +139,41 @@ func TestRentedLinksStayOpenFromOneWriteToTheNext(t *testing.T) {
 		}
 	})
 }
+
+func TestACrowdOfCallersLeavesRoomForTheNodesOwnWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answer := make(chan struct{})
+		topo, networks := manyNetworks(t, answer)
+		hub, fellow, crowd := networks["root-0"], networks[topo.Nodes[1].Name], topo.Nodes[2:]
+		hub.Favor(func() []*topology.Node { return []*topology.Node{fellow.cfg.Self} })
+		for _, n := range networks {
+			n.Handle("ping", func(context.Context, *topology.Node, []byte) ([]byte, error) { return nil, nil })
+		}
+		var calls sync.WaitGroup
+		refused := 0
+		for _, node := range crowd {
+			calls.Go(func() {
+				if _, err := networks[node.Name].Call(t.Context(), hub.cfg.Self, "wait", nil); err != nil {
+					refused++
+				}
+			})
+			synctest.Wait()
+		}
+		if refused == 0 {
+			t.Error("the crowd is too small to fill the hub")
+		}
+		if _, err := fellow.Call(t.Context(), hub.cfg.Self, "ping", nil); err != nil {
+			t.Errorf("a favored node cannot call the hub: %v", err)
+		}
+		for _, node := range crowd[:hub.keptLinks()+10] { // so many at once that the hub must rent some links
+			calls.Go(func() {
+				if _, err := hub.Call(t.Context(), node, "wait", nil); err != nil {
+					t.Errorf("the hub cannot call %s: %v", node.Name, err)
+				}
+			})
+			synctest.Wait()
+		}
+		close(answer)
+		calls.Wait()
+	})
+}
