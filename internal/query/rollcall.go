@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 	"kestrelgrid.example/sluice/internal/query/quorum"
 )
@@ -22,8 +23,8 @@ type rollCall struct {
 	excused int
 }
 
-// callRoll probes every input, since one has gone silent.
-func (r *streamRun) callRoll(now time.Time) {
+// callRoll probes every input, since a node has gone silent.
+func (r *streamRun) callRoll(now time.Time, silent *topology.Node) {
 	if now.Sub(r.rollCall.began) < rollCallGap {
 		return
 	}
@@ -37,6 +38,23 @@ func (r *streamRun) callRoll(now time.Time) {
 			r.rollCall.excused++
 		}
 		a.stream.Probe()
+	}
+	r.dialAround(now, silent)
+}
+
+// dialAround dials the third site's nodes for all inputs in the site of a silent node, unless another node there has just
+// answered. A handshake across sites takes longer than a roll call, and would otherwise begin only after it.
+func (r *streamRun) dialAround(now time.Time, silent *topology.Node) {
+	site, isFar := r.health.Site(silent.Rack)
+	if !isFar || r.health.HasHeard(silent.Rack, now.Add(-time.Duration(hedge.SilentTicks(site.RoundTrip)-1)*hedge.Tick)) {
+		return
+	}
+	for a := range r.attempts {
+		for _, node := range a.input.hedge.Route.Nodes {
+			if a.node.Rack == silent.Rack && node.Rack != silent.Rack && node.Rack != r.cfg.Self.Rack {
+				r.cfg.Network.Ping(node)
+			}
+		}
 	}
 }
 

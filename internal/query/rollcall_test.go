@@ -31,7 +31,7 @@ func TestARollCallWaitsWhileAnswersCome(t *testing.T) {
 			r.attempts[&attempt{node: cluster.Nodes[1], stream: silent, input: &input{hedge: new(hedge.Machine)}}] = struct{}{}
 		}
 
-		r.callRoll(time.Now())
+		r.callRoll(time.Now(), cluster.Nodes[1])
 		for tick := range 2 * hedge.SilentTicks(0) {
 			answers := len(r.rollCall.missing) / 4
 			for a := range r.rollCall.missing {

@@ -269,7 +269,7 @@ func (in *input) tick() error {
 	r.timer.Reset(m.NextTick(r.waiting.Load()))
 	switch {
 	case action == hedge.ProbeSiblings:
-		r.callRoll(time.Now())
+		r.callRoll(time.Now(), m.Primary())
 	case action == hedge.ProbeMachine && m.Primary() != nil:
 		r.probeMachine(time.Now(), m.Primary().Host())
 	case action == hedge.PingSpares && in.pings == nil:

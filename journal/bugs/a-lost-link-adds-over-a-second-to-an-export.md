@@ -1,13 +1,13 @@
-# A lost link adds over a second to an export
+# A lost link added over a second to an export
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
-**Found by** a simulation that failed in about one run of eight.
+**Found by** a simulation that failed in about one run of eight. Its limit was first raised from 1 s to 3 s, which was wrong, and is now 1 s again.
 
-**How it showed.** An export through the tree took 5.76 s if the link to the nearest site was cut midway, and 4.73 to 5.0 s without a fault. The aim is that a loss adds one second at most. The longest pause was 0.33 s, and every answer was right.
+**How it showed.** An export through the tree took up to 1.06 s longer if the link to the nearest site was cut midway. Every answer was right.
 
-**Cause.** Not established. A leaf finds its first witness silent, then calls the roll, then dials the third site, and then lets the new streams' windows grow. Those steps probably do not overlap enough.
+**Cause.** A leaf finds the loss only when one of its witnesses runs dry, so two leaves found it one after the other. Each then paid 425 ms for its first witness, and 120 ms more for the others, because it began their handshakes with the third site only after the roll call.
 
-**Fix.** None yet. Dialling the third site during the roll call is worth trying.
+**Fix.** The roll call dials the third site at once, unless some node of the silent site has just answered. The most that a loss added in 160 simulated exports is now 0.86 s. Dialling one tick later, when the roll call's first answers are missing, still gave 1.01 s.
 
-**Test.** The expected failure `TestALostLinkAddsAtMostASecondToAnExport`. The limit of one second has moved there from `TestALostSiteOrLinkCostsOneShortPause`, which now allows a loss to add 3 s, with no pause over 1 s.
+**Test.** `TestALostLinkAddsAtMostASecondToAnExport` and `TestALostSiteOrLinkCostsOneShortPause` in `internal/dev/treesim`.

@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -183,7 +182,7 @@ func TestALostSiteOrLinkCostsOneShortPause(t *testing.T) {
 			scenario(t, fmt.Sprint(name, "/task=", task), s, func(t *testing.T, c *cluster) {
 				c.settle()
 				healthy := c.exportAcross(nil)
-				if x := c.exportAcross(func() { lose(c) }); x.took > healthy.took+3*time.Second || x.pause > time.Second || x.share > 2*digestShare {
+				if x := c.exportAcross(func() { lose(c) }); x.took > healthy.took+time.Second || x.pause > time.Second || x.share > 2*digestShare {
 					t.Errorf("the loss has cost too much: %v", x)
 				}
 				if x := c.exportAcross(nil); x.took > healthy.took*11/10 || x.share > digestShare {
@@ -197,26 +196,20 @@ func TestALostSiteOrLinkCostsOneShortPause(t *testing.T) {
 	}
 }
 
+// The third site is so far that handshakes with it count.
 func TestALostLinkAddsAtMostASecondToAnExport(t *testing.T) {
 	long.Only(t)
-	knownbug.Expect(t, "the loss has added", func(t *testing.T) {
-		s := inSites(4, 6, 3, 3)
-		s.sites = []time.Duration{10 * time.Millisecond, 40 * time.Millisecond, 40 * time.Millisecond}
-		// The time of an export without a fault varies by 0.3 s, so a fix must hold on many. It ends with the first five that have a failure.
-		for i := 0; i < 10 && !t.Failed(); i++ {
-			t.Run("five clusters", func(t *testing.T) {
-				for range 5 {
-					scenario(t, "cut", s, func(t *testing.T, c *cluster) {
-						c.settle()
-						healthy := c.exportAcross(nil)
-						if added := c.exportAcross(func() { c.cutSites("a", "b") }).took - healthy.took; added > time.Second {
-							t.Errorf("the loss has added %v", added)
-						}
-					})
-				}
-			})
-		}
-	})
+	s := inSites(4, 6, 3, 3)
+	s.sites = []time.Duration{10 * time.Millisecond, 40 * time.Millisecond, 40 * time.Millisecond}
+	for range 50 { // the time of an export without a fault varies by 0.3 s
+		scenario(t, "cut", s, func(t *testing.T, c *cluster) {
+			c.settle()
+			healthy := c.exportAcross(nil)
+			if added := c.exportAcross(func() { c.cutSites("a", "b") }).took - healthy.took; added > time.Second {
+				t.Errorf("the loss has added %v", added)
+			}
+		})
+	}
 }
 
 // The servers have never read from the lost site, so none of its nodes is a suspect.
