@@ -60,6 +60,25 @@ func (r *streamRun) detourFor(shard int) (via string) {
 	return via
 }
 
+// needsDetour is for an input that waits for a replica. Beside a cut link, a silent replica has no spare whose success
+// would make it a suspect, so its silence alone does.
+func (in *input) needsDetour() bool {
+	r := in.run
+	if slices.ContainsFunc(in.hedge.Route.Nodes, r.isBehindCutLink) {
+		for _, node := range in.hedge.Silent() {
+			if !r.IsInSilentSite(node) {
+				r.health.Silent(time.Now(), node)
+			}
+		}
+	}
+	return r.detourFor(in.hedge.Route.Shard) != ""
+}
+
+func (e *Engine) isBehindCutLink(node *topology.Node) bool {
+	site, _ := e.health.Site(node.Rack)
+	return site.Via != ""
+}
+
 // usableReplicas counts those of a shard that are not known to be silent, failing or stale.
 func (r *streamRun) usableReplicas(t *topology.Topology, shard int) (usable int) {
 	now := time.Now()
@@ -71,10 +90,15 @@ func (r *streamRun) usableReplicas(t *topology.Topology, shard int) (usable int)
 	return usable
 }
 
-// openDetour reads the shard through the leaves of another site, for as long as the link is cut.
+// openDetour reads the shard through the leaves of another site, or else its roots, for as long as the link is cut.
 func (s *residueSource) openDetour(via string, req stream.Request) {
 	r, t := s.run, s.run.req.topology
 	nodes := routeOf(t.TreeIn(via).Tier(1)[0], t, 1, s.shard).Nodes
+	for _, root := range t.TreeIn(via).Tier(t.Height()) {
+		if !slices.ContainsFunc(nodes, root.Is) {
+			nodes = append(nodes, root)
+		}
+	}
 	s.isDetour = true
 	s.openSubtree(req, hedge.Route{Tier: 1, Shard: s.shard, Nodes: topology.InSite(via, nodes)}, func() bool {
 		return !slices.ContainsFunc(t.Sites, func(name string) bool {

@@ -242,7 +242,7 @@ func (in *input) tick() error {
 	if in.isOverdue() {
 		return quorum.ErrOverdue
 	}
-	if m.Route.Tier == 0 && in.role != quorum.Lookup && r.detourFor(m.Route.Shard) != "" {
+	if m.Route.Tier == 0 && in.role != quorum.Lookup && in.needsDetour() {
 		return errCutLink
 	}
 	if in.isHopeless() {

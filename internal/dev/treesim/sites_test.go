@@ -314,6 +314,25 @@ func TestAShardIsReadThroughTheSiteThatReachesTwoOfItsReplicas(t *testing.T) {
 	}
 }
 
+// A machine without power answers nothing, where a killed process is refused at once. It may take the site's only leaf with it.
+func TestADetourDoesNotWaitForAMachineWithoutPower(t *testing.T) {
+	for name, test := range map[string]struct {
+		tiers []int
+		lost  []string
+	}{"roots alone": {[]int{3}, nil}, "the only leaf": {[]int{4, 2, 3}, []string{"leaf-2"}}} {
+		scenario(t, name, inSites(0, test.tiers...), func(t *testing.T, c *cluster) {
+			c.settle()
+			c.cutSites("a", "b")
+			c.afflict(cutOff, append(test.lost, c.replicaIn("c")))
+			time.Sleep(5 * time.Second)
+			first := c.timeOf(oneSeries())
+			if second := c.timeOf(oneSeries()); first > 1500*time.Millisecond || second > 150*time.Millisecond {
+				t.Errorf("the first query took %v, and the second %v", first, second)
+			}
+		})
+	}
+}
+
 func TestACancelledQueryIsFreedPastAFrozenServerInAnotherSite(t *testing.T) {
 	s := inSites(20, 9, 3, 3)
 	s.unwatched = true

@@ -63,6 +63,16 @@ func SilentTicks(roundTrip time.Duration) int {
 	return silentTicks + int(2*roundTrip/Tick)
 }
 
+// Silent returns those of the primary and the spare that have fallen silent in this wait.
+func (m *Machine) Silent() (nodes []*topology.Node) {
+	for _, c := range []candidate{m.primary, m.spare} {
+		if c.node != nil && c.silences > 0 {
+			nodes = append(nodes, c.node)
+		}
+	}
+	return nodes
+}
+
 // Move reports that the primary is gone, although the input is not dry yet.
 // If a node is free that is no suspect, that is the primary from now on, and Move returns true.
 func (m *Machine) Move(now time.Time) bool {
