@@ -1,6 +1,6 @@
 # Thirty viewers lock small panels out
 
-**Class:** refusal of ordinary work. **State:** fixed.
+**Class:** promise. **State:** fixed.
 
 **Found by** an independent tester (a model). 94bc2de8 has it too.
 

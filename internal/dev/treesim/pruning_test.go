@@ -54,6 +54,7 @@ func wide(tiers ...int) setup {
 		s.data.add(stored{keyOf(n, ""), n % manyShards, noise(r, 8)}, nil)
 	}
 	s.rate, s.data.knows = gigabit, allAlike
+	s.children = 2048 // so that a root has the memory to read storage nodes itself
 	return s
 }
 
