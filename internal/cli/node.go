@@ -23,9 +23,16 @@ formatted by "sluice init" when the cluster was made; a replaced disk may be emp
 }
 
 func newQueryCommand() *cobra.Command {
-	return newNodeCommand("query", "Run one query server", `Runs a root, mid or leaf, until SIGTERM or SIGINT. Each of them serves exports,
+	cmd := newNodeCommand("query", "Run one query server", `Runs a root, mid or leaf, until SIGTERM or SIGINT. Each of them serves exports,
 takes writes, and shows the cluster's status page at /. It also runs a worker, which
 lowers its own priority, and does the tasks of in-cluster exports and backups.`)
+	cmd.Args = func(_ *cobra.Command, args []string) error {
+		if len(args) > 0 {
+			return usagef("this command runs a query server; to evaluate PromQL, use sluice eval")
+		}
+		return nil
+	}
+	return cmd
 }
 
 // newNodeCommand returns "storage" or "query", which take the same flags.

@@ -47,6 +47,7 @@ Exit status: 0 complete, 1 failed, 2 wrong usage, 3 partial.`,
 		newGrowCommand(),
 
 		// Data.
+		newEvalCommand(),
 		newExportCommand(),
 		newImportCommand(),
 		newBackupCommand(),

@@ -35,15 +35,23 @@ func (f *rangeFlags) register(cmd *cobra.Command) {
 
 func (f *rangeFlags) given() bool { return *f != rangeFlags{} }
 
-// resolve returns the range in Unix milliseconds, both ends inclusive.
-func (f *rangeFlags) resolve(now time.Time) (start, end int64, err error) {
+func (f *rangeFlags) loadZone() (*calendar.Zone, *time.Location, error) {
 	location, err := time.LoadLocation(f.zone)
 	if err != nil {
-		return 0, 0, usagef("--tz: %v; names look like Europe/Oslo", err)
+		return nil, nil, usagef("--tz: %v; names look like Europe/Oslo", err)
 	}
 	zone, err := calendar.In(location)
 	if err != nil {
-		return 0, 0, usagef("--tz: %v", err)
+		return nil, nil, usagef("--tz: %v", err)
+	}
+	return zone, location, nil
+}
+
+// resolve returns the range in Unix milliseconds, both ends inclusive.
+func (f *rangeFlags) resolve(now time.Time) (start, end int64, err error) {
+	zone, location, err := f.loadZone()
+	if err != nil {
+		return 0, 0, err
 	}
 	now = now.In(location)
 	bounded := f.start != "" || f.end != ""

@@ -28,7 +28,7 @@ const (
 func Header(columns table.Columns) []byte {
 	var line []byte
 	for _, name := range columns.Names() {
-		line = append(appendText(line, []byte(name)), ',')
+		line = append(AppendText(line, []byte(name)), ',')
 	}
 	line[len(line)-1] = '\n'
 	return line
@@ -60,13 +60,13 @@ func NewEncoder(columns table.Columns) *Encoder { return &Encoder{columns: colum
 func (e *Encoder) Add(key series.Key, s chunk.Samples) {
 	r := rowRun{start: len(e.text), rows: s.Len()}
 	e.json = key.AppendJSON(e.json[:0])
-	e.text = append(appendText(e.text, e.json), ',')
+	e.text = append(AppendText(e.text, e.json), ',')
 	r.middle = len(e.text)
 	e.text = strconv.AppendInt(e.text, table.ID(key), 10)
 	for _, label := range e.columns {
 		e.text = append(e.text, ',')
 		if value := key.Get(label); value != nil {
-			e.text = appendText(e.text, value)
+			e.text = AppendText(e.text, value)
 		}
 	}
 	e.text = append(e.text, '\n')
@@ -89,7 +89,7 @@ func (e *Encoder) Flush(dst []byte) []byte {
 		for end := row + r.rows; row < end; row++ {
 			dst = append(e.clock.append(append(dst, before...), e.samples.Times[row]), ',')
 			v := e.samples.Values[row]
-			dst = appendValue(dst, v)
+			dst = AppendValue(dst, v)
 			if series.IsStale(v) {
 				dst = append(dst, ",true,"...)
 			} else {
@@ -103,8 +103,8 @@ func (e *Encoder) Flush(dst []byte) []byte {
 	return dst
 }
 
-// appendText always quotes, because readers guess the dialect from the first rows.
-func appendText(dst, text []byte) []byte {
+// AppendText appends a cell that no spreadsheet runs as a formula. It always quotes, because readers guess the dialect from the first rows.
+func AppendText(dst, text []byte) []byte {
 	dst = append(dst, '"')
 	if len(text) > 0 && strings.IndexByte(formulaStarts, text[0]) >= 0 {
 		dst = append(dst, textMark)
@@ -118,9 +118,9 @@ func appendText(dst, text []byte) []byte {
 	return append(dst, '"')
 }
 
-// appendValue gives whole numbers a fraction, or a reader that saw only those in
+// AppendValue gives whole numbers a fraction, or a reader that saw only those in
 // its first rows would take the column for integers.
-func appendValue(dst []byte, v float64) []byte {
+func AppendValue(dst []byte, v float64) []byte {
 	if math.IsInf(v, 1) {
 		return append(dst, "Inf"...) // a spreadsheet would take +Inf for a formula
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
@@ -16,12 +17,6 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/query"
-)
-
-// These headers list shards with commas. They are trailers if the answer had begun before all its shards were known.
-const (
-	missingHeader     = "X-Sluice-Missing-Shards"
-	unconfirmedHeader = "X-Sluice-Unconfirmed-Shards"
 )
 
 // A coverage is which shards an answer lacks, and which it has unconfirmed.
@@ -117,8 +112,8 @@ func (c *coverage) report(w http.ResponseWriter, hasBegun bool) (warnings []stri
 		w.Header().Set("Cache-Control", "no-store")
 		warnings = append(warnings, fmt.Sprintf(warning, strings.Join(numbers, ", ")))
 	}
-	name(missingHeader, c.missing, "the answer is partial: it lacks the shards %s, which have no quorum")
-	name(unconfirmedHeader, c.unconfirmed, "the shards %s have no quorum, so their part of the answer is unconfirmed: "+
+	name(result.MissingShardsHeader, c.missing, "the answer is partial: it lacks the shards %s, which have no quorum")
+	name(result.UnconfirmedShardsHeader, c.unconfirmed, "the shards %s have no quorum, so their part of the answer is unconfirmed: "+
 		"it may lack later writes, and show samples that were since deleted or replaced")
 	return warnings
 }

@@ -81,40 +81,30 @@ func (c *Client) ListSeries(ctx context.Context, query Query, yield func(map[str
 func readList[T any](body io.Reader, warn func([]string), yield func(T) bool) error {
 	var status string
 	var failure *fault.Error
-	decoder := json.NewDecoder(body)
-	err := expect(decoder, '{')
-	for err == nil && decoder.More() {
-		var field json.Token
-		if field, err = decoder.Token(); err != nil {
-			break
-		}
-		switch field {
-		case "data":
-			for err = expect(decoder, '['); err == nil && decoder.More(); {
-				var item T
-				if err = decoder.Decode(&item); err == nil && !yield(item) {
-					return nil
-				}
-			}
-			if err == nil {
-				err = expect(decoder, ']')
-			}
-		case "status":
-			err = decoder.Decode(&status)
-		case "warnings":
+	errEnough, decoder := errors.New("enough"), json.NewDecoder(body)
+	err := readObject(decoder, map[string]func() error{
+		"status": func() error { return decoder.Decode(&status) },
+		"fault":  func() error { return decoder.Decode(&failure) },
+		"warnings": func() error {
 			var warnings []string
-			err = decoder.Decode(&warnings)
+			err := decoder.Decode(&warnings)
 			warn(slices.DeleteFunc(warnings, func(w string) bool { return !result.NamesLoss(w) }))
-		case "fault":
-			err = decoder.Decode(&failure)
-		default:
-			err = decoder.Decode(new(json.RawMessage))
-		}
-	}
-	if err == nil {
-		err = expect(decoder, '}')
-	}
+			return err
+		},
+		"data": func() error {
+			return readArray(decoder, func() error {
+				var item T
+				err := decoder.Decode(&item)
+				if err == nil && !yield(item) {
+					return errEnough
+				}
+				return err
+			})
+		},
+	})
 	switch {
+	case errors.Is(err, errEnough):
+		return nil
 	case failure != nil:
 		return failure
 	case err == nil && status == "success":
@@ -123,12 +113,4 @@ func readList[T any](body io.Reader, warn func([]string), yield func(T) bool) er
 		err = errors.New("the server did not report success")
 	}
 	return fmt.Errorf("the list is incomplete: %w", err)
-}
-
-func expect(decoder *json.Decoder, want json.Delim) error {
-	token, err := decoder.Token()
-	if err == nil && token != want {
-		return fmt.Errorf("the response has %.32v in place of %v", token, want)
-	}
-	return err
 }
