@@ -169,7 +169,7 @@ func (t *tableSource) build(ev *evaluation, j *tableJoin) (*lookup.Table, error)
 	var group, variant series.Key
 	err := t.one.open(ev, span{})(ev.counted(func(c column) error {
 		group, variant = j.Matching.apply(group[:0], c.key), included.apply(variant[:0], c.key)
-		if builder.Add(group, variant, c.first, c.values); !ev.fitsTable(memory, int64(builder.Bytes())) {
+		if builder.Add(group, variant, c.first, c.values); builder.LeastWireBytes() > maxTableBytes || !ev.fitsTable(memory, int64(builder.Bytes())) {
 			return errTableTooLarge
 		}
 		return nil

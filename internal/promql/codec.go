@@ -5,6 +5,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	loops "kestrelgrid.example/sluice/internal/model/vector"
 	"kestrelgrid.example/sluice/internal/promql/aggregate"
 )
 
@@ -86,8 +87,13 @@ func (c *codec) readColumn(record stream.Record) ([]float64, error) {
 		return points.Values, nil
 	}
 	c.values = blank(c.values, steps)
-	for i, t := range points.Times {
-		c.values[c.grid.Through(t)-1-first] = points.Values[i]
+	for i := 0; i < points.Len(); {
+		t, n := points.Times[i], 1
+		if c.grid.AreEven() {
+			n = loops.FollowsLine(points.Times[i:], t-c.grid.Step, c.grid.Step)
+		}
+		copy(c.values[c.grid.Through(t)-1-first:], points.Values[i:i+n])
+		i += n
 	}
 	return c.values, nil
 }

@@ -59,7 +59,7 @@ func (s *slider) chooseKernel() {
 			s.kernel = s.total.sumKernel()
 		}
 	case s.extrapolates():
-		s.kernel, s.evenKernel = s.extrapolate, s.extrapolateEven
+		s.kernel, s.evenKernel, s.coverages = s.extrapolate, s.extrapolateEven, new(coverages)
 	default:
 		s.kernel = s.fromTable().kernel
 	}

@@ -55,13 +55,17 @@ func (g grouping) drops(names []string) bool {
 
 // apply appends the labels of key that g keeps.
 func (g grouping) apply(dst, key series.Key) series.Key {
-	for unseen := len(g.Labels); len(key) > 0 && unseen > 0; {
+	greatest := ""
+	for _, name := range g.Labels {
+		greatest = max(greatest, name)
+	}
+	for len(key) > 0 {
 		name, rest := key.CutField()
+		if string(name) > greatest { // and so are all that follow
+			break
+		}
 		_, rest = rest.CutEncodedField()
 		listed := slices.ContainsFunc(g.Labels, func(l string) bool { return l == string(name) })
-		if listed {
-			unseen--
-		}
 		if listed != g.Without {
 			dst = append(dst, key[:len(key)-len(rest)]...)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	loops "kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // watchedTime is the least time of which a series must be seen to judge its pace: two readings of an hourly meter.
@@ -75,6 +76,11 @@ func (p *pace) add(w *window, run chunk.Samples) (sparse int64) {
 		p.near, p.seen, p.streak = p.near+gaps, false, streak{}
 		run = run.Slice(gaps, gaps+1)
 	}
+	if run.Len() > 2 && longestGap(run.Times) <= w.Range { // as with a look-back that just covers a slow meter's interval
+		sparse = p.add(w, run.Slice(0, 1))
+		p.near, p.streak, p.last, p.isStale = p.near+gaps, streak{}, run.Times[gaps], series.IsStale(run.Values[gaps])
+		return sparse
+	}
 	for i, t := range run.Times {
 		switch gap := t - p.last; {
 		case !p.seen:
@@ -89,6 +95,11 @@ func (p *pace) add(w *window, run chunk.Samples) (sparse int64) {
 		p.seen, p.last, p.isStale = true, t, series.IsStale(run.Values[i])
 	}
 	return sparse
+}
+
+func longestGap(times []int64) int64 {
+	_, longest := loops.DeltaRange(times[1:], times[0], 0)
+	return longest
 }
 
 // mayHoldStreak looks at every few times, which for a series that reports often lie less than two far gaps apart.

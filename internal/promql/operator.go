@@ -3,6 +3,9 @@ package promql
 import (
 	"fmt"
 	"math"
+	"slices"
+
+	loops "kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // An operator is an arithmetic or a comparison operator, as PromQL spells it.
@@ -30,16 +33,13 @@ var arithmetic = map[operator]func(a, b float64) float64{
 	"max_of": math.Max,
 }
 
-var comparisons = map[operator]func(a, b float64) bool{
-	"==": func(a, b float64) bool { return a == b },
-	"!=": func(a, b float64) bool { return a != b },
-	"<":  func(a, b float64) bool { return a < b },
-	"<=": func(a, b float64) bool { return a <= b },
-	">":  func(a, b float64) bool { return a > b },
-	">=": func(a, b float64) bool { return a >= b },
+var comparisons = map[operator]loops.Relation{
+	"==": loops.Equal, "!=": loops.Less | loops.Greater | loops.Unordered,
+	"<": loops.Less, "<=": loops.Less | loops.Equal,
+	">": loops.Greater, ">=": loops.Greater | loops.Equal,
 }
 
-func (op operator) isKnown() bool { return arithmetic[op] != nil || comparisons[op] != nil }
+func (op operator) isKnown() bool { return arithmetic[op] != nil || comparisons[op] != 0 }
 
 // UnmarshalText refuses the operators of later releases.
 func (op *operator) UnmarshalText(text []byte) error {
@@ -51,40 +51,18 @@ func (op *operator) UnmarshalText(text []byte) error {
 
 // apply sets dst, which may be left or right, to the result at each step at which both have a point.
 func (op operator) apply(dst, left, right []float64, v verdict) {
-	left, right = left[:len(dst)], right[:len(dst)]
 	switch holds := comparisons[op]; {
-	case op == "*": // these two are the commonest, and a call for each step would double their cost
-		applyEach(dst, left, right, func(a, b float64) float64 { return a * b })
-	case op == "/":
-		applyEach(dst, left, right, func(a, b float64) float64 { return a / b })
-	case holds == nil:
-		applyEach(dst, left, right, arithmetic[op])
-	default:
-		applyEach(dst, left, right, func(a, b float64) float64 { return v.of(holds(a, b), a, b) })
-	}
-}
-
-// applyEach is short enough to be inlined, and its function with it.
-func applyEach(dst, left, right []float64, compute func(a, b float64) float64) {
-	for i, a := range left {
-		if b := right[i]; isAbsent(a) || isAbsent(b) {
-			dst[i] = absent
-		} else {
-			dst[i] = compute(a, b)
-		}
-	}
-}
-
-func (v verdict) of(holds bool, left, right float64) float64 {
-	switch {
-	case v == asBool && holds:
-		return 1
+	case op == "+", op == "-", op == "*", op == "/":
+		loops.Compute(dst, left, right, op[0])
+	case holds == 0:
+		loops.ComputeWith(dst, left, right, arithmetic[op])
 	case v == asBool:
-		return 0
-	case !holds:
-		return absent
+		loops.Compare(dst, left, right, onesBlock, holds, 0)
 	case v == keepRight:
-		return right
+		loops.Compare(dst, left, right, right, holds, absent)
+	default:
+		loops.Compare(dst, left, right, left, holds, absent)
 	}
-	return left
 }
+
+var onesBlock = slices.Repeat([]float64{1}, blockSteps)

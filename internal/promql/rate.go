@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	loops "kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // extrapolates reports whether w is rate, increase or delta over ranges of one length.
@@ -12,18 +13,38 @@ func (w *window) extrapolates() bool {
 	return !w.Anchored && !w.Smoothed && !w.followsCalendar() && slices.Contains([]string{"rate", "increase", "delta"}, w.Function)
 }
 
+// coverages say how the samples lie in each of a kernel's ranges, as loops.Extrapolations takes that.
+type coverages struct {
+	before, after, intervals [rangesPerCall]int64
+	factors                  [rangesPerCall]float64
+}
+
+// set takes the ith range, which ends at end, and has at least two samples.
+func (c *coverages) set(i int, w *window, times []int64, end int64) {
+	last := len(times) - 1
+	c.before[i], c.after[i], c.intervals[i], c.factors[i] = times[0]-(end-w.Range), end-times[last], int64(last), math.Inf(1)
+}
+
+// extrapolations returns the factors of the first n ranges.
+func (c *coverages) extrapolations(w *window, n int) []float64 {
+	divisor := 1.0
+	if w.Function == "rate" {
+		divisor = milliseconds(w.Range).Seconds()
+	}
+	loops.Extrapolations(c.factors[:n], c.before[:], c.after[:], c.intervals[:], w.Range, divisor)
+	return c.factors[:n]
+}
+
 // extrapolate is the kernel of rate, increase and delta.
 func (s *slider) extrapolate(run chunk.Samples, ranges []indexRange, first int, out []float64) {
-	w, isCounter, times, values := s.window, s.Function != "delta", run.Times, run.Values
+	w, c, isCounter, times, values := s.window, s.coverages, s.Function != "delta", run.Times, run.Values
 	if isCounter {
 		s.landmarks.noteResets(run.Slice(int(ranges[0].lo), int(ranges[len(ranges)-1].hi)))
 	}
 	hasResets := s.landmarks.all.Len() > 0
 	end, stride := w.end(first), w.end(first+1)-w.end(first)
-	var last coverage
-	var factor float64 // of last
 	for i, r := range ranges {
-		lo, hi, end := int(r.lo), int(r.hi), end+int64(i)*stride
+		lo, hi := int(r.lo), int(r.hi)
 		if hi-lo < 2 {
 			continue
 		}
@@ -32,18 +53,13 @@ func (s *slider) extrapolate(run chunk.Samples, ranges []indexRange, first int, 
 		if hasResets {
 			change = s.landmarks.addResets(change, times[lo], times[hi-1])
 		}
-		c := coverage{times[lo] - (end - w.Range), end - times[hi-1], hi - lo}
+		c.set(i, w, times[lo:hi], end+int64(i)*stride)
 		// A counter is not extrapolated back below zero. That can happen only if it starts below twice its change.
-		if oldest < 2*change && isCounter && oldest >= 0 {
-			out[i] = change * w.factor(c, oldest/change)
-			continue
+		if out[i] = change; oldest < 2*change && isCounter && oldest >= 0 {
+			c.factors[i] = oldest / change
 		}
-		// The factor takes seven divisions, and is the same at each step if the samples are evenly spaced.
-		if c != last {
-			last, factor = c, w.factor(c, math.Inf(1))
-		}
-		out[i] = change * factor
 	}
+	loops.Compute(out, out, c.extrapolations(w, len(ranges)), '*')
 }
 
 // extrapolateEven is the evenKernel of extrapolate. It stops at a counter's reset, and where a counter is near zero.
@@ -59,8 +75,8 @@ func (s *slider) extrapolateEven(run chunk.Samples, first indexRange, perStep in
 	if last >= len(values) {
 		return 0
 	}
-	start, end := s.bounds(s.step)
-	factor := s.factor(coverage{run.Times[lo] - start, end - run.Times[last], last + 1 - lo}, math.Inf(1))
+	s.coverages.set(0, s.window, run.Times[lo:last+1], s.end(s.step))
+	factor := s.coverages.extrapolations(s.window, 1)[0]
 	newest := values[last:]
 	oldest := values[lo:][:len(newest)]
 	for i := 0; i < len(newest); i += perStep {
@@ -84,33 +100,4 @@ func leadingRise(values []float64) int {
 		previous = v
 	}
 	return len(values)
-}
-
-// A coverage says how a range's samples lie in it: the milliseconds
-// before the first and after the last, and their count.
-type coverage struct {
-	before, after int64
-	samples       int
-}
-
-// factor extends the change between a range's first and last sample to the whole range,
-// but no further back than reachBack times the time between those two.
-func (w *window) factor(c coverage, reachBack float64) float64 {
-	sampled, before, after := float64(w.Range-c.before-c.after)/1000, float64(c.before)/1000, float64(c.after)/1000
-	// A series that starts or ends well inside the range is extended by half an interval only.
-	interval := sampled / float64(c.samples-1)
-	if before >= interval*1.1 {
-		before = interval / 2
-	}
-	if after >= interval*1.1 {
-		after = interval / 2
-	}
-	if limit := sampled * reachBack; limit < before {
-		before = limit
-	}
-	factor := (sampled + before + after) / sampled
-	if w.Function == "rate" {
-		factor /= milliseconds(w.Range).Seconds()
-	}
-	return factor
 }

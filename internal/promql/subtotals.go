@@ -4,8 +4,8 @@ import (
 	"kestrelgrid.example/sluice/internal/promql/aggregate"
 )
 
-// subtotalBytes is the memory at which a worker's subtotals are full. They then still fit a core's own cache.
-const subtotalBytes = 1 << 20
+// subtotalBytes is the memory at which a worker's subtotals are full. That is 80 sums of a day's minutes.
+const subtotalBytes = 2 << 20
 
 // Subtotals are the partial aggregates of the series that one worker has computed.
 //

@@ -101,6 +101,7 @@ type slider struct {
 	// total is the kernel's state, if the kernel can take a range in parts.
 	total     *runningTotal
 	landmarks landmarks
+	coverages *coverages // is set if the window extrapolates
 	// weigher takes the place of a kernel if the Function is timeWeighted.
 	weigher   *weigher
 	maySettle bool // decideSteady applies

@@ -59,9 +59,9 @@ func extremes() {
 }
 
 // twoSum returns the rounded sum, and what the rounding dropped.
-func twoSum(a, b VecVirtual) (sum, lost VecVirtual) {
-	sum, lost = YMM(), YMM()
-	part := YMM()
+func twoSum(register func() VecVirtual, a, b VecVirtual) (sum, lost VecVirtual) {
+	sum, lost = register(), register()
+	part := register()
 	VADDPD(b, a, sum)
 	VSUBPD(a, sum, part)
 	VSUBPD(part, sum, lost)
@@ -88,8 +88,8 @@ func addExactly() {
 	CMPQ(done, n)
 	JGE(LabelRef("end"))
 	x := load(terms)
-	h, dropped := twoSum(load(high), x)
-	l, lost := twoSum(load(low), dropped)
+	h, dropped := twoSum(YMM, load(high), x)
+	l, lost := twoSum(YMM, load(low), dropped)
 	VANDNPD(x, sign, x)
 	VCMPPD(notLess, limit, x, x)
 	VCMPPD(differsOrUnordered, nothing, lost, lost)
@@ -120,7 +120,7 @@ func sumSideBySide() {
 		}
 		x = y
 	}
-	sum, dropped := twoSum(rounded, x)
+	sum, dropped := twoSum(YMM, rounded, x)
 	VMOVDQA(sum, rounded)
 	VADDPD(dropped, lost, lost)
 	INCQ(done)

@@ -23,6 +23,7 @@ func main() {
 		huffmanLoop()
 		floatLoops()
 		checksumLoops()
+		stepLoops()
 		avx2Loops()
 		avx2PackingLoops()
 		avx2UnpackingLoops()

@@ -80,6 +80,27 @@ func sumAVX512(values []float64, times []int64, start int64, step int64) (total 
 func divideAndSumAVX512(values []float64, x []int64, divisor float64, times []int64, start int64, step int64) uint64
 
 //go:noescape
+func countPointsAVX512(counts []float64, values []float64)
+
+//go:noescape
+func keepLeastAVX512(held []float64, values []float64)
+
+//go:noescape
+func keepGreatestAVX512(held []float64, values []float64)
+
+//go:noescape
+func computeAVX512(dst []float64, left []float64, right []float64, op uint64)
+
+//go:noescape
+func compareAVX512(dst []float64, left []float64, right []float64, kept []float64, holds uint64, otherwise float64)
+
+//go:noescape
+func extrapolationsAVX512(factors []float64, before []int64, after []int64, intervals []int64, width int64, divisor float64)
+
+//go:noescape
+func addExactlyAVX512(high []float64, low []float64, terms []float64, limit float64) (done int)
+
+//go:noescape
 func sumAVX2(values []float64, times []int64, salts *[4]uint64, stride uint64) (total uint64, done int)
 
 //go:noescape

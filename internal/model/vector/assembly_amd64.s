@@ -2199,6 +2199,526 @@ end:
 	VZEROUPPER
 	RET
 
+// func countPointsAVX512(counts []float64, values []float64)
+// Requires: AVX, AVX512BW, AVX512F, BMI2
+TEXT ·countPointsAVX512(SB), NOSPLIT, $0-48
+	MOVQ         counts_base+0(FP), AX
+	MOVQ         values_base+24(FP), CX
+	MOVQ         $0x7ff0000000000002, DX
+	VPBROADCASTQ DX, Z0
+	MOVQ         $0x3ff0000000000000, DX
+	VPBROADCASTQ DX, Z1
+	MOVQ         values_len+32(FP), DX
+
+loop:
+	CMPQ      DX, $0x08
+	JL        loopRest
+	VMOVDQU64 (AX), Z2
+	VADDPD    Z1, Z2, Z3
+	VPCMPEQQ  Z2, Z0, K1
+	VMOVDQA64 Z1, K1, Z3
+	VMOVDQU64 (CX), Z4
+	VPCMPEQQ  Z4, Z0, K1
+	VMOVDQA64 Z2, K1, Z3
+	VMOVDQU64 Z3, (AX)
+	ADDQ      $0x40, AX
+	ADDQ      $0x40, CX
+	SUBQ      $0x08, DX
+	JMP       loop
+
+loopRest:
+	TESTQ       DX, DX
+	JZ          loopDone
+	MOVQ        $-1, BX
+	BZHIQ       DX, BX, BX
+	KMOVQ       BX, K1
+	VMOVDQU64.Z (AX), K1, Z2
+	VADDPD      Z1, Z2, Z3
+	VPCMPEQQ    Z2, Z0, K2
+	VMOVDQA64   Z1, K2, Z3
+	VMOVDQU64.Z (CX), K1, Z1
+	VPCMPEQQ    Z1, Z0, K2
+	VMOVDQA64   Z2, K2, Z3
+	VMOVDQU64   Z3, K1, (AX)
+
+loopDone:
+	VZEROUPPER
+	RET
+
+// func keepLeastAVX512(held []float64, values []float64)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, BMI2
+TEXT ·keepLeastAVX512(SB), NOSPLIT, $0-48
+	MOVQ         held_base+0(FP), AX
+	MOVQ         values_base+24(FP), CX
+	MOVQ         $0x7ff0000000000002, DX
+	VPBROADCASTQ DX, Z0
+	MOVQ         values_len+32(FP), DX
+
+loop:
+	CMPQ      DX, $0x08
+	JL        loopRest
+	VMOVDQU64 (AX), Z1
+	VMOVDQU64 (CX), Z2
+	VCMPPD    $0x07, Z2, Z1, K1
+	VCMPPD    $0x03, Z1, Z1, K2
+	VPCMPEQQ  Z2, Z0, K3
+	KANDNB    K2, K3, K2
+	VRANGEPD  $0x04, Z2, Z1, K1, Z1
+	VMOVDQA64 Z2, K2, Z1
+	VMOVDQU64 Z1, (AX)
+	ADDQ      $0x40, AX
+	ADDQ      $0x40, CX
+	SUBQ      $0x08, DX
+	JMP       loop
+
+loopRest:
+	TESTQ       DX, DX
+	JZ          loopDone
+	MOVQ        $-1, BX
+	BZHIQ       DX, BX, BX
+	KMOVQ       BX, K1
+	VMOVDQU64.Z (AX), K1, Z1
+	VMOVDQU64.Z (CX), K1, Z2
+	VCMPPD      $0x07, Z2, Z1, K2
+	VCMPPD      $0x03, Z1, Z1, K3
+	VPCMPEQQ    Z2, Z0, K4
+	KANDNB      K3, K4, K3
+	VRANGEPD    $0x04, Z2, Z1, K2, Z1
+	VMOVDQA64   Z2, K3, Z1
+	VMOVDQU64   Z1, K1, (AX)
+
+loopDone:
+	VZEROUPPER
+	RET
+
+// func keepGreatestAVX512(held []float64, values []float64)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, BMI2
+TEXT ·keepGreatestAVX512(SB), NOSPLIT, $0-48
+	MOVQ         held_base+0(FP), AX
+	MOVQ         values_base+24(FP), CX
+	MOVQ         $0x7ff0000000000002, DX
+	VPBROADCASTQ DX, Z0
+	MOVQ         values_len+32(FP), DX
+
+loop:
+	CMPQ      DX, $0x08
+	JL        loopRest
+	VMOVDQU64 (AX), Z1
+	VMOVDQU64 (CX), Z2
+	VCMPPD    $0x07, Z2, Z1, K1
+	VCMPPD    $0x03, Z1, Z1, K2
+	VPCMPEQQ  Z2, Z0, K3
+	KANDNB    K2, K3, K2
+	VRANGEPD  $0x05, Z2, Z1, K1, Z1
+	VMOVDQA64 Z2, K2, Z1
+	VMOVDQU64 Z1, (AX)
+	ADDQ      $0x40, AX
+	ADDQ      $0x40, CX
+	SUBQ      $0x08, DX
+	JMP       loop
+
+loopRest:
+	TESTQ       DX, DX
+	JZ          loopDone
+	MOVQ        $-1, BX
+	BZHIQ       DX, BX, BX
+	KMOVQ       BX, K1
+	VMOVDQU64.Z (AX), K1, Z1
+	VMOVDQU64.Z (CX), K1, Z2
+	VCMPPD      $0x07, Z2, Z1, K2
+	VCMPPD      $0x03, Z1, Z1, K3
+	VPCMPEQQ    Z2, Z0, K4
+	KANDNB      K3, K4, K3
+	VRANGEPD    $0x05, Z2, Z1, K2, Z1
+	VMOVDQA64   Z2, K3, Z1
+	VMOVDQU64   Z1, K1, (AX)
+
+loopDone:
+	VZEROUPPER
+	RET
+
+// func computeAVX512(dst []float64, left []float64, right []float64, op uint64)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, BMI2
+TEXT ·computeAVX512(SB), NOSPLIT, $0-80
+	MOVQ         dst_base+0(FP), AX
+	MOVQ         left_base+24(FP), CX
+	MOVQ         right_base+48(FP), DX
+	MOVQ         dst_len+8(FP), BX
+	MOVQ         op+72(FP), SI
+	MOVQ         $0x7ff0000000000002, DI
+	VPBROADCASTQ DI, Z0
+	CMPQ         SI, $0x2b
+	JNE          op0Other
+
+op0:
+	CMPQ      BX, $0x08
+	JL        op0Rest
+	VMOVDQU64 (CX), Z1
+	VMOVDQU64 (DX), Z2
+	VADDPD    Z2, Z1, Z3
+	VPCMPEQQ  Z1, Z0, K1
+	VPCMPEQQ  Z2, Z0, K2
+	KORB      K2, K1, K1
+	VMOVDQA64 Z0, K1, Z3
+	VMOVDQU64 Z3, (AX)
+	ADDQ      $0x40, AX
+	ADDQ      $0x40, CX
+	ADDQ      $0x40, DX
+	SUBQ      $0x08, BX
+	JMP       op0
+
+op0Rest:
+	TESTQ       BX, BX
+	JZ          op0Done
+	MOVQ        $-1, SI
+	BZHIQ       BX, SI, SI
+	KMOVQ       SI, K1
+	VMOVDQU64.Z (CX), K1, Z1
+	VMOVDQU64.Z (DX), K1, Z2
+	VADDPD      Z2, Z1, Z3
+	VPCMPEQQ    Z1, Z0, K2
+	VPCMPEQQ    Z2, Z0, K3
+	KORB        K3, K2, K2
+	VMOVDQA64   Z0, K2, Z3
+	VMOVDQU64   Z3, K1, (AX)
+
+op0Done:
+	JMP end
+
+op0Other:
+	CMPQ SI, $0x2d
+	JNE  op1Other
+
+op1:
+	CMPQ      BX, $0x08
+	JL        op1Rest
+	VMOVDQU64 (CX), Z1
+	VMOVDQU64 (DX), Z2
+	VSUBPD    Z2, Z1, Z3
+	VPCMPEQQ  Z1, Z0, K1
+	VPCMPEQQ  Z2, Z0, K2
+	KORB      K2, K1, K1
+	VMOVDQA64 Z0, K1, Z3
+	VMOVDQU64 Z3, (AX)
+	ADDQ      $0x40, AX
+	ADDQ      $0x40, CX
+	ADDQ      $0x40, DX
+	SUBQ      $0x08, BX
+	JMP       op1
+
+op1Rest:
+	TESTQ       BX, BX
+	JZ          op1Done
+	MOVQ        $-1, SI
+	BZHIQ       BX, SI, SI
+	KMOVQ       SI, K1
+	VMOVDQU64.Z (CX), K1, Z1
+	VMOVDQU64.Z (DX), K1, Z2
+	VSUBPD      Z2, Z1, Z3
+	VPCMPEQQ    Z1, Z0, K2
+	VPCMPEQQ    Z2, Z0, K3
+	KORB        K3, K2, K2
+	VMOVDQA64   Z0, K2, Z3
+	VMOVDQU64   Z3, K1, (AX)
+
+op1Done:
+	JMP end
+
+op1Other:
+	CMPQ SI, $0x2a
+	JNE  op2Other
+
+op2:
+	CMPQ      BX, $0x08
+	JL        op2Rest
+	VMOVDQU64 (CX), Z1
+	VMOVDQU64 (DX), Z2
+	VMULPD    Z2, Z1, Z3
+	VPCMPEQQ  Z1, Z0, K1
+	VPCMPEQQ  Z2, Z0, K2
+	KORB      K2, K1, K1
+	VMOVDQA64 Z0, K1, Z3
+	VMOVDQU64 Z3, (AX)
+	ADDQ      $0x40, AX
+	ADDQ      $0x40, CX
+	ADDQ      $0x40, DX
+	SUBQ      $0x08, BX
+	JMP       op2
+
+op2Rest:
+	TESTQ       BX, BX
+	JZ          op2Done
+	MOVQ        $-1, SI
+	BZHIQ       BX, SI, SI
+	KMOVQ       SI, K1
+	VMOVDQU64.Z (CX), K1, Z1
+	VMOVDQU64.Z (DX), K1, Z2
+	VMULPD      Z2, Z1, Z3
+	VPCMPEQQ    Z1, Z0, K2
+	VPCMPEQQ    Z2, Z0, K3
+	KORB        K3, K2, K2
+	VMOVDQA64   Z0, K2, Z3
+	VMOVDQU64   Z3, K1, (AX)
+
+op2Done:
+	JMP end
+
+op2Other:
+op3:
+	CMPQ      BX, $0x08
+	JL        op3Rest
+	VMOVDQU64 (CX), Z1
+	VMOVDQU64 (DX), Z2
+	VDIVPD    Z2, Z1, Z3
+	VPCMPEQQ  Z1, Z0, K1
+	VPCMPEQQ  Z2, Z0, K2
+	KORB      K2, K1, K1
+	VMOVDQA64 Z0, K1, Z3
+	VMOVDQU64 Z3, (AX)
+	ADDQ      $0x40, AX
+	ADDQ      $0x40, CX
+	ADDQ      $0x40, DX
+	SUBQ      $0x08, BX
+	JMP       op3
+
+op3Rest:
+	TESTQ       BX, BX
+	JZ          op3Done
+	MOVQ        $-1, SI
+	BZHIQ       BX, SI, SI
+	KMOVQ       SI, K1
+	VMOVDQU64.Z (CX), K1, Z1
+	VMOVDQU64.Z (DX), K1, Z2
+	VDIVPD      Z2, Z1, Z3
+	VPCMPEQQ    Z1, Z0, K2
+	VPCMPEQQ    Z2, Z0, K3
+	KORB        K3, K2, K2
+	VMOVDQA64   Z0, K2, Z3
+	VMOVDQU64   Z3, K1, (AX)
+
+op3Done:
+end:
+	VZEROUPPER
+	RET
+
+// func compareAVX512(dst []float64, left []float64, right []float64, kept []float64, holds uint64, otherwise float64)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, BMI2, SSE2
+TEXT ·compareAVX512(SB), NOSPLIT, $0-112
+	MOVQ         dst_base+0(FP), AX
+	MOVQ         left_base+24(FP), CX
+	MOVQ         right_base+48(FP), DX
+	MOVQ         kept_base+72(FP), BX
+	MOVQ         holds+96(FP), SI
+	VPBROADCASTQ SI, Z0
+	MOVSD        otherwise+104(FP), X1
+	VBROADCASTSD X1, Z1
+	MOVQ         $0x7ff0000000000002, SI
+	VPBROADCASTQ SI, Z2
+	MOVQ         $0x0000000000000001, SI
+	VPBROADCASTQ SI, Z3
+	MOVQ         $0x0000000000000002, SI
+	VPBROADCASTQ SI, Z4
+	MOVQ         $0x0000000000000004, SI
+	VPBROADCASTQ SI, Z5
+	MOVQ         $0x0000000000000008, SI
+	VPBROADCASTQ SI, Z6
+	MOVQ         dst_len+8(FP), SI
+
+loop:
+	CMPQ      SI, $0x08
+	JL        loopRest
+	VMOVDQU64 (CX), Z7
+	VMOVDQU64 (DX), Z8
+	VCMPPD    $0x11, Z8, Z7, K1
+	VPBLENDMQ Z3, Z6, K1, Z9
+	VCMPPD    $0x00, Z8, Z7, K1
+	VMOVDQA64 Z4, K1, Z9
+	VCMPPD    $0x1e, Z8, Z7, K1
+	VMOVDQA64 Z5, K1, Z9
+	VPTESTMQ  Z0, Z9, K1
+	VMOVDQU64 (BX), Z11
+	VPBLENDMQ Z11, Z1, K1, Z10
+	VPCMPEQQ  Z7, Z2, K1
+	VPCMPEQQ  Z8, Z2, K2
+	KORB      K2, K1, K1
+	VMOVDQA64 Z2, K1, Z10
+	VMOVDQU64 Z10, (AX)
+	ADDQ      $0x40, AX
+	ADDQ      $0x40, CX
+	ADDQ      $0x40, DX
+	ADDQ      $0x40, BX
+	SUBQ      $0x08, SI
+	JMP       loop
+
+loopRest:
+	TESTQ       SI, SI
+	JZ          loopDone
+	MOVQ        $-1, DI
+	BZHIQ       SI, DI, DI
+	KMOVQ       DI, K1
+	VMOVDQU64.Z (CX), K1, Z7
+	VMOVDQU64.Z (DX), K1, Z8
+	VCMPPD      $0x11, Z8, Z7, K2
+	VPBLENDMQ   Z3, Z6, K2, Z12
+	VCMPPD      $0x00, Z8, Z7, K2
+	VMOVDQA64   Z4, K2, Z12
+	VCMPPD      $0x1e, Z8, Z7, K2
+	VMOVDQA64   Z5, K2, Z12
+	VPTESTMQ    Z0, Z12, K2
+	VMOVDQU64.Z (BX), K1, Z0
+	VPBLENDMQ   Z0, Z1, K2, Z13
+	VPCMPEQQ    Z7, Z2, K2
+	VPCMPEQQ    Z8, Z2, K3
+	KORB        K3, K2, K2
+	VMOVDQA64   Z2, K2, Z13
+	VMOVDQU64   Z13, K1, (AX)
+
+loopDone:
+	VZEROUPPER
+	RET
+
+// func extrapolationsAVX512(factors []float64, before []int64, after []int64, intervals []int64, width int64, divisor float64)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, BMI2, SSE2
+TEXT ·extrapolationsAVX512(SB), NOSPLIT, $0-112
+	MOVQ         factors_base+0(FP), AX
+	MOVQ         before_base+24(FP), CX
+	MOVQ         after_base+48(FP), DX
+	MOVQ         intervals_base+72(FP), BX
+	MOVQ         width+96(FP), SI
+	VPBROADCASTQ SI, Z0
+	MOVSD        divisor+104(FP), X1
+	VBROADCASTSD X1, Z1
+	MOVQ         $0x408f400000000000, SI
+	VPBROADCASTQ SI, Z2
+	MOVQ         $0x3ff199999999999a, SI
+	VPBROADCASTQ SI, Z3
+	MOVQ         $0x3fe0000000000000, SI
+	VPBROADCASTQ SI, Z4
+	MOVQ         factors_len+8(FP), SI
+
+loop:
+	CMPQ      SI, $0x08
+	JL        loopRest
+	VMOVDQU64 (CX), Z5
+	VMOVDQU64 (DX), Z6
+	VMOVDQU64 (BX), Z7
+	VMOVDQU64 (AX), Z8
+	VPSUBQ    Z5, Z0, Z9
+	VPSUBQ    Z6, Z9, Z9
+	VCVTQQ2PD Z9, Z9
+	VDIVPD    Z2, Z9, Z9
+	VCVTQQ2PD Z5, Z5
+	VDIVPD    Z2, Z5, Z5
+	VCVTQQ2PD Z6, Z6
+	VDIVPD    Z2, Z6, Z6
+	VCVTQQ2PD Z7, Z7
+	VDIVPD    Z7, Z9, Z7
+	VMULPD    Z3, Z7, Z10
+	VCMPPD    $0x1d, Z10, Z5, K1
+	VMULPD    Z4, Z7, K1, Z5
+	VCMPPD    $0x1d, Z10, Z6, K1
+	VMULPD    Z4, Z7, K1, Z6
+	VMULPD    Z9, Z8, Z8
+	VCMPPD    $0x11, Z5, Z8, K1
+	VMOVDQA64 Z8, K1, Z5
+	VADDPD    Z5, Z9, Z5
+	VADDPD    Z6, Z5, Z5
+	VDIVPD    Z9, Z5, Z5
+	VDIVPD    Z1, Z5, Z5
+	VMOVDQU64 Z5, (AX)
+	ADDQ      $0x40, AX
+	ADDQ      $0x40, CX
+	ADDQ      $0x40, DX
+	ADDQ      $0x40, BX
+	SUBQ      $0x08, SI
+	JMP       loop
+
+loopRest:
+	TESTQ       SI, SI
+	JZ          loopDone
+	MOVQ        $-1, DI
+	BZHIQ       SI, DI, DI
+	KMOVQ       DI, K1
+	VMOVDQU64.Z (CX), K1, Z5
+	VMOVDQU64.Z (DX), K1, Z6
+	VMOVDQU64.Z (BX), K1, Z7
+	VMOVDQU64.Z (AX), K1, Z8
+	VPSUBQ      Z5, Z0, Z0
+	VPSUBQ      Z6, Z0, Z0
+	VCVTQQ2PD   Z0, Z0
+	VDIVPD      Z2, Z0, Z0
+	VCVTQQ2PD   Z5, Z5
+	VDIVPD      Z2, Z5, Z5
+	VCVTQQ2PD   Z6, Z6
+	VDIVPD      Z2, Z6, Z6
+	VCVTQQ2PD   Z7, Z7
+	VDIVPD      Z7, Z0, Z7
+	VMULPD      Z3, Z7, Z2
+	VCMPPD      $0x1d, Z2, Z5, K2
+	VMULPD      Z4, Z7, K2, Z5
+	VCMPPD      $0x1d, Z2, Z6, K2
+	VMULPD      Z4, Z7, K2, Z6
+	VMULPD      Z0, Z8, Z8
+	VCMPPD      $0x11, Z5, Z8, K2
+	VMOVDQA64   Z8, K2, Z5
+	VADDPD      Z5, Z0, Z5
+	VADDPD      Z6, Z5, Z5
+	VDIVPD      Z0, Z5, Z5
+	VDIVPD      Z1, Z5, Z5
+	VMOVDQU64   Z5, K1, (AX)
+
+loopDone:
+	VZEROUPPER
+	RET
+
+// func addExactlyAVX512(high []float64, low []float64, terms []float64, limit float64) (done int)
+// Requires: AVX, AVX512DQ, AVX512F, SSE2
+TEXT ·addExactlyAVX512(SB), NOSPLIT, $0-88
+	MOVQ         high_base+0(FP), AX
+	MOVQ         low_base+24(FP), CX
+	MOVQ         terms_base+48(FP), DX
+	MOVQ         terms_len+56(FP), BX
+	MOVQ         $0x0000000000000000, SI
+	MOVSD        limit+72(FP), X0
+	VBROADCASTSD X0, Z0
+	VPXORQ       Z1, Z1, Z1
+	MOVQ         $0x7fffffffffffffff, DI
+	VPBROADCASTQ DI, Z2
+	ANDQ         $-8, BX
+
+loop:
+	CMPQ      SI, BX
+	JGE       end
+	VMOVDQU64 (DX)(SI*8), Z3
+	VMOVDQU64 (AX)(SI*8), Z4
+	VADDPD    Z3, Z4, Z5
+	VSUBPD    Z4, Z5, Z7
+	VSUBPD    Z7, Z5, Z6
+	VSUBPD    Z6, Z4, Z6
+	VSUBPD    Z7, Z3, Z7
+	VADDPD    Z7, Z6, Z6
+	VMOVDQU64 (CX)(SI*8), Z4
+	VADDPD    Z6, Z4, Z7
+	VSUBPD    Z4, Z7, Z9
+	VSUBPD    Z9, Z7, Z8
+	VSUBPD    Z8, Z4, Z8
+	VSUBPD    Z9, Z6, Z9
+	VADDPD    Z9, Z8, Z8
+	VPANDQ    Z2, Z3, Z3
+	VCMPPD    $0x05, Z0, Z3, K1
+	VCMPPD    $0x04, Z1, Z8, K2
+	KORTESTB  K1, K2
+	JNZ       end
+	VMOVDQU64 Z5, (AX)(SI*8)
+	VMOVDQU64 Z7, (CX)(SI*8)
+	ADDQ      $0x08, SI
+	JMP       loop
+
+end:
+	MOVQ SI, done+80(FP)
+	VZEROUPPER
+	RET
+
 DATA narrowConstants<>+0(SB)/8, $0x4338000000000000
 DATA narrowConstants<>+8(SB)/8, $0x4338000000000000
 DATA narrowConstants<>+16(SB)/8, $0x4338000000000000

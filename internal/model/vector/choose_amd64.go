@@ -10,7 +10,13 @@ var avx512 = loops{
 	zigzagDeltasAVX512, findOnesAVX512, unpackRiceAVX512,
 	divideAVX512, multiplyAVX512, narrowAVX512, truncateAVX512, roundAVX512,
 	sumAVX512, divideAndSumAVX512,
-	extremesNarrow, addExactlyNarrow, sumSideBySideNarrow,
+	extremesNarrow, addExactlyWide, sumSideBySideNarrow,
+	countPointsAVX512, keepLeastAVX512, keepGreatestAVX512, computeAVX512, compareAVX512, extrapolationsAVX512,
+}
+
+func addExactlyWide(high, low, terms []float64, limit float64) int {
+	done := addExactlyAVX512(high, low, terms, limit)
+	return done + addExactly(high[done:], low[done:], terms[done:], limit)
 }
 
 // available returns the implementations that this processor runs, from the slowest to the fastest.

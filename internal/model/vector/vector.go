@@ -1,8 +1,8 @@
 // Package vector holds the loops that touch every sample of an export or a query: packing
-// and unpacking integers, turning them into floats, the checksum, Huffman codes, and PromQL's totals.
+// and unpacking integers, turning them into floats, the checksum, Huffman codes, and PromQL's totals and operators.
 //
 // Each loop exists in plain Go, and in AVX-512 assembly that internal/dev/asmgen
-// writes. The dearest also exist in AVX2, and the totals only in that.
+// writes. The dearest also exist in AVX2, and two of the totals only in that.
 // All give the same bits, and the fastest
 // that the processor has is used. GODEBUG=cpu.avx512f=off,cpu.avx2=off hides both.
 //
@@ -50,6 +50,11 @@ type loops struct {
 	extremes      func(values []float64) (low, high float64)
 	addExactly    func(high, low, terms []float64, limit float64) (done int)
 	sumSideBySide func(sums *Sums, a, b, c, d []float64)
+
+	countPoints, keepLeast, keepGreatest func(held, values []float64)
+	compute                              func(dst, left, right []float64, op uint64)
+	compare                              func(dst, left, right, kept []float64, holds uint64, otherwise float64)
+	extrapolations                       func(factors []float64, before, after, intervals []int64, width int64, divisor float64)
 }
 
 var plain = loops{
@@ -60,6 +65,7 @@ var plain = loops{
 	divide, multiply, narrow, truncate, round,
 	sum, divideAndSum,
 	extremes, addExactly, sumSideBySide,
+	countPoints, keepLeast, keepGreatest, compute, compare, extrapolations,
 }
 
 var fastest = available()[len(available())-1]

@@ -112,6 +112,48 @@ var calls = map[string]func(l *loops, in *input) any{
 		l.sumSideBySide(&sums, v[:n], v[n/2:][:n], v[len(v)-n:], v[n/3:][:n])
 		return fmt.Sprint(sums)
 	},
+	"countPoints":  func(l *loops, in *input) any { l.countPoints(in.values(), in.others()); return nil },
+	"keepLeast":    func(l *loops, in *input) any { l.keepLeast(in.values(), in.others()); return nil },
+	"keepGreatest": func(l *loops, in *input) any { l.keepGreatest(in.values(), in.others()); return nil },
+	"compute": func(l *loops, in *input) any {
+		l.compute(in.floats(), in.values(), in.others(), uint64("+-*/"[in.width%4]))
+		return in.withPlainNaNs()
+	},
+	"compare": func(l *loops, in *input) any {
+		l.compare(in.floats(), in.values(), in.others(), in.values(), uint64(in.width%16), in.power)
+		return nil
+	},
+	"extrapolations": func(l *loops, in *input) any {
+		const width = 300_000
+		r, n := rand.New(rand.NewPCG(uint64(in.start), 0)), len(in.x)
+		before, after, intervals := make([]int64, n), make([]int64, n), make([]int64, n)
+		for i := range n {
+			before[i], after[i], intervals[i] = r.Int64N(width/2), r.Int64N(width/2), 1+r.Int64N(6)
+			in.floats()[i] = []float64{math.Inf(1), r.Float64()}[r.IntN(2)]
+		}
+		l.extrapolations(in.floats(), before, after, intervals, width, in.power)
+		return nil
+	},
+}
+
+// others returns a second operand: the input's values, or their neighbours, and some special ones.
+func (in *input) others() []float64 {
+	r, v := rand.New(rand.NewPCG(uint64(in.step), 0)), in.values()
+	others := unsafecast.Slice[float64](in.spare[len(in.spare)-8*len(v):])[:len(v)]
+	for i := range others {
+		others[i] = []float64{v[i], -v[i], v[r.IntN(len(v))], v[r.IntN(len(v))], absent, math.NaN(), 0}[r.IntN(7)]
+	}
+	return others
+}
+
+// withPlainNaNs gives the same bits to all NaNs of the output that are points.
+func (in *input) withPlainNaNs() any {
+	for i, v := range in.floats() {
+		if math.IsNaN(v) && math.Float64bits(v) != math.Float64bits(absent) {
+			in.floats()[i] = math.NaN()
+		}
+	}
+	return nil
 }
 
 func pair(a, b int64) [2]int64 { return [2]int64{a, b} }

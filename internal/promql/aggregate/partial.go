@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	loops "kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // A Reducer says how the series of one group combine. It is an aggregation's name, or one of those below.
@@ -121,12 +122,7 @@ func (p *Partial) Add(r Reducer, values []float64) error {
 	case "sum":
 		return p.merge(quantitySum, 0, values)
 	}
-	counts := p.column(quantityCount, 0)
-	for i, v := range values {
-		if !isAbsent(v) {
-			counts[i] = orZero(counts[i]) + 1
-		}
-	}
+	loops.CountPoints(p.column(quantityCount, 0), values)
 	switch r {
 	case Only:
 		return p.merge(quantityMax, 0, values)
@@ -174,6 +170,12 @@ func (p *Partial) merge(q quantity, offset int, values []float64) error {
 	case quantitySum:
 		p.addTerms(offset, values)
 		return nil
+	case quantityMin:
+		loops.KeepLeast(p.column(q, 0)[offset:], values)
+		return nil
+	case quantityMax:
+		loops.KeepGreatest(p.column(q, 0)[offset:], values)
+		return nil
 	case quantityHugeSum, quantitySquares, quantityHugeSquares, quantityTinySquares:
 		for i, v := range values {
 			if !isAbsent(v) {
@@ -190,15 +192,8 @@ func (p *Partial) merge(q quantity, offset int, values []float64) error {
 			held[i] = v
 		case q == quantityValue:
 			return errDuplicate
-		case q == quantityCount || q == quantityNonFinite:
-			held[i] = old + v
-		case math.IsNaN(old):
-			held[i] = v
-		case math.IsNaN(v):
-		case q == quantityMin:
-			held[i] = min(old, v) // -0 is less than 0, whichever comes first
 		default:
-			held[i] = max(old, v)
+			held[i] = old + v
 		}
 	}
 	return nil

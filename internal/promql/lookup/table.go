@@ -62,12 +62,16 @@ type Builder struct {
 	Table
 	isSet    bool
 	variants map[string]int32
+	keyBytes int
 }
 
 // NewBuilder returns an empty Builder. In the table of a set operator, only the steps that have a point count, and several series may share one.
 func NewBuilder(isSet bool) *Builder {
 	return &Builder{Table: Table{groups: make(map[string][]run)}, isSet: isSet, variants: make(map[string]int32)}
 }
+
+// LeastWireBytes returns what the wire form takes at least, however the table goes on.
+func (b *Builder) LeastWireBytes() int { return b.keyBytes + 8*len(b.listed) }
 
 // minConstant is the shortest stretch of one value that is worth a run of its own.
 const minConstant = 4
@@ -101,6 +105,7 @@ func (b *Builder) Add(group, variant series.Key, first int, values []float64) {
 	if len(runs) > had {
 		if b.groups[string(group)] = runs; had == 0 {
 			b.bytes += groupBytes + len(group)
+			b.keyBytes += len(group)
 		}
 	}
 }
