@@ -155,7 +155,7 @@ func (sh *shard) readPass(req stream.Request, opened records, t *table) records 
 func (sh *shard) pool(t *table, emit func(column) error) *pool {
 	w := sh.Operations[0].Window
 	start, end := w.widen(0, w.Range+calendar.Day) // no change of the clocks is that large
-	p, job := &pool{env: sh.env, steps: sh.Layout.Grid.Steps, reach: end - start}, seriesJob{shard: sh, emit: emit}
+	p, job := &pool{env: sh.env, steps: sh.Layout.Grid.Steps, reach: end - start, anyOrder: true}, seriesJob{shard: sh, emit: emit}
 	if p.keeps = sh.subtotalMemory(); p.keeps > 0 {
 		job.handIn = t.addPartial
 	}
@@ -170,7 +170,7 @@ func (sh *shard) pool(t *table, emit func(column) error) *pool {
 
 // canBatch reports whether a series' values fit a batch, and the operations fit WorkerBytes.
 func (s *stage) canBatch() bool {
-	const mostSteps, mostExtraBytes = 4 * batchValues, 256 << 10
+	const mostSteps, mostExtraBytes = 2 * batchValues, 256 << 10
 	hasSubquery := slices.ContainsFunc(s.Operations[1:], func(op operation) bool { return op.Window != nil }) // whose range has no bound
 	return s.Layout.Grid.Steps <= mostSteps && !hasSubquery && s.extraBytes() <= mostExtraBytes && !s.hasLongText()
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	// A batch is full at either size. It then takes a worker a few tenths of a millisecond.
-	batchBytes, batchValues = 128 << 10, 32 << 10
+	batchBytes, batchValues = 256 << 10, 64 << 10
 	// fullBatchBytes covers a full batch, its values and its operators.
 	fullBatchBytes = 2*batchBytes + 16*batchValues + ShardBytes
 	// WorkerBytes is a worker's share of memory: a full batch, and one more series. If a series needs more, there are fewer workers.
@@ -23,24 +23,27 @@ const (
 )
 
 // A pool spreads the work on a stream of records over several cores. It cuts the stream
-// into batches between two keys, and delivers their results in the same order.
+// into batches between two keys, and delivers their results in the same order, unless anyOrder is set.
 //
 // It hands back what it does not take: the last batch, which is all of a small query,
 // and everything from a series on that it has no memory for.
 type pool struct {
-	env    *Env
-	steps  int   // the most values that one key gives
-	reach  int64 // as in footprint
-	keeps  int64 // what a job holds from batch to batch
-	newJob func(*jobBuffers) batchJob
-	memory *holding
-	each   int64 // of the batches has so much of that
+	env   *Env
+	steps int   // the most values that one key gives
+	reach int64 // as in footprint
+	keeps int64 // what a job holds from batch to batch
+	// anyOrder spares the other workers from waiting while the oldest batch has lost its core.
+	anyOrder bool
+	newJob   func(*jobBuffers) batchJob
+	memory   *holding
+	each     int64 // of the batches has so much of that
 
 	filling *batch
 	lastKey []byte
-	last    footprint // of that key
-	running []*batch  // oldest first
-	batches []*batch  // all of them
+	last    footprint   // of that key
+	running []*batch    // oldest first
+	batches []*batch    // all of them
+	ended   chan *batch // by the workers
 	stopped atomic.Bool
 }
 
@@ -60,14 +63,16 @@ type batch struct {
 	records []byte
 	keys    int
 	slice   priority.Slice
-	done    chan error
+	// err is the outcome, once hasEnded is set. The stream's goroutine sets that.
+	err      error
+	hasEnded bool
 }
 
 var idleBatches reuse.Pool[batch]
 
 func (p *pool) newBatch() *batch {
 	b := idleBatches.Take()
-	b.batchJob, b.records, b.keys, b.done = p.newJob(&b.buffers), b.records[:0], 0, make(chan error, 1)
+	b.batchJob, b.records, b.keys, b.hasEnded = p.newJob(&b.buffers), b.records[:0], 0, false
 	b.slice = priority.Slice{}
 	p.batches = append(p.batches, b)
 	return b
@@ -80,6 +85,7 @@ func (p *pool) process(raw records) records {
 	}
 	return func(handBack func(stream.Record) error) error {
 		p.filling, p.memory, p.each = p.newBatch(), p.env.hold("the workers"), WorkerBytes
+		p.ended = make(chan *batch, p.env.Workers+1)
 		defer p.close()
 		err := raw(func(piece stream.Record) error {
 			if p.filling != nil {
@@ -164,7 +170,8 @@ func (p *pool) start() (started bool, err error) {
 		b.slice.Check()
 		env := unlimited(p.checkStopped)
 		env.Sparse = p.env.Sparse
-		b.done <- fault.Contain(func() error { return b.compute(env, recordsIn(b.records)) })
+		b.err = fault.Contain(func() error { return b.compute(env, recordsIn(b.records)) })
+		p.ended <- b
 	}()
 	p.running, p.filling = append(p.running, b), next
 	return true, nil
@@ -177,19 +184,21 @@ func (p *pool) checkStopped() error {
 	return nil
 }
 
-// collect waits for the oldest batch, delivers its result, and returns it empty.
+// collect waits for the next batch, delivers its result, and returns it empty.
 func (p *pool) collect() (*batch, error) {
 	const reportEvery = 10 * time.Millisecond
-	b := p.running[0]
 	for {
-		select {
-		case err := <-b.done:
-			p.running = slices.Delete(p.running, 0, 1)
-			b.records, b.keys = b.records[:0], 0
-			if err == nil {
-				err = b.deliver()
+		if i := slices.IndexFunc(p.running, func(b *batch) bool { return b.hasEnded }); i == 0 || i > 0 && p.anyOrder {
+			b := p.running[i]
+			p.running = slices.Delete(p.running, i, i+1)
+			if b.records, b.keys, b.hasEnded = b.records[:0], 0, false; b.err != nil {
+				return nil, b.err
 			}
-			return b, err
+			return b, b.deliver()
+		}
+		select {
+		case b := <-p.ended:
+			b.hasEnded = true
 		case <-time.After(reportEvery):
 			if err := p.env.Working(); err != nil {
 				return nil, err
@@ -219,7 +228,9 @@ func (p *pool) finish(handBack func(stream.Record) error) error {
 func (p *pool) close() {
 	p.stopped.Store(true)
 	for _, b := range p.running {
-		<-b.done //nolint:errcheck // its result is no longer wanted
+		if !b.hasEnded {
+			<-p.ended
+		}
 	}
 	p.release()
 }
@@ -228,6 +239,7 @@ func (p *pool) close() {
 func (p *pool) release() {
 	for _, b := range p.batches {
 		if p.each <= WorkerBytes { // or the next pool might not have reserved as much
+			b.batchJob, b.err = nil, nil // or it would keep its subtotals, and its query's tables
 			idleBatches.Put(b)
 		}
 	}
