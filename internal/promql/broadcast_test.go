@@ -87,7 +87,7 @@ func (g *grammar) join() string {
 	table := pick(r, "asset", "asset", `asset{owner="east"}`, "twice", "none", "(asset * time())", "(asset offset 9m)",
 		"(topk by (meter) (1, ts_of_last_over_time(row[1d])) > bool 0)", "max by (meter, feeder) (asset)",
 		"(ts_of_last_over_time(row[1d]) == on (meter) group_left max by (meter) (ts_of_last_over_time(row[1d])))")
-	op, include := pick(r, " * ", " * ", " / ", " - ", " > ", " <= bool ", " ^ "), pick(r, "(feeder)", "(feeder)", "(feeder, owner)", "()", "(__name__)", "(region)")
+	op, include := pick(r, " * ", " * ", " / ", " - ", " > ", " <= bool ", " ^ "), pick(r, "(feeder)", "(feeder)", "(feeder, owner)", "()", "(__name__)", "(region)", "(phase)")
 	expr := pick(r,
 		many+op+"on (meter) group_left "+include+table,
 		table+op+"on (meter) group_right "+include+many,
@@ -198,7 +198,7 @@ func TestSubtotalsChangeNoResult(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
 	all := assets(rand.New(rand.NewPCG(3, 3)), 150, 1500)
-	for _, form := range []string{"%s(kw)", "%s by (meter) (kw > 90)", `%s by (g) (label_replace(kw, "g", "$1", "meter", ".*(.)"))`,
+	for _, form := range []string{"%s(kw > 99)", "%s by (meter) (kw > 90)", `%s by (g) (label_replace(kw, "g", "$1", "meter", ".*(.)"))`,
 		"%s by (feeder) (kw * on (meter) group_left (feeder) asset)"} {
 		for reducer := range strings.FieldsSeq("sum avg min count stdvar") {
 			req := stream.Query{PromQL: fmt.Sprintf(form, reducer), Step: minute, Request: stream.Request{End: 1499 * minute}}

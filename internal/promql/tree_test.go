@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	prometheus "github.com/prometheus/prometheus/promql"
@@ -37,7 +38,9 @@ type tree struct {
 	refuses   func() error
 	rootBytes int64 // or 0 for plenty
 	onWorking func()
-	onOpen    func() // of a raw stream
+	onOpen    func()               // of a raw stream
+	onRequest func(stream.Request) // likewise
+	onSparse  func(time.Duration)
 	// faults, if set, drops streams at random on every tier and opens them again at their
 	// cursors. It also cuts the stored series into pieces of a few samples.
 	faults *rand.Rand
@@ -63,7 +66,7 @@ func (t *tree) harsh(seed uint64, tableBytes int64) *tree {
 func (t *tree) env() *promql.Env {
 	var held int64
 	return &promql.Env{
-		MaxBytes: 1 << 30, TableBytes: t.tableBytes, Workers: t.workers,
+		MaxBytes: 1 << 30, TableBytes: t.tableBytes, Workers: t.workers, Sparse: t.onSparse,
 		Working: func() error {
 			if t.onWorking != nil {
 				t.onWorking()
@@ -81,6 +84,9 @@ func (t *tree) env() *promql.Env {
 func (t *tree) raw(req stream.Request) stream.Source {
 	if t.onOpen != nil {
 		t.onOpen()
+	}
+	if t.onRequest != nil {
+		t.onRequest(req)
 	}
 	filter, err := selector.Compile(req.Selectors)
 	if err != nil {

@@ -77,3 +77,22 @@ func (d *dataset) evaluateAlone(req stream.Query) []point {
 		}
 	}
 }
+
+// TestJoinSchedules is TestAggregateSchedules for joins whose tables go down the tree.
+func TestJoinSchedules(t *testing.T) { runSchedules(t, *schedules/6, randomJoin) }
+
+func randomJoin(r *rand.Rand, d *dataset) stream.Query {
+	const (
+		all   = `{n!=""}`
+		table = `label_replace(count by (n) (` + all + `), "g", "$2$1", "n", ".*(.)(.)")`
+	)
+	queries := []string{
+		`sum by (g) (` + all + ` * on (n) group_left (g) ` + table + `)`,
+		`topk by (g) (1, ` + table + ` - on (n) group_right (g) ` + all + `)`,
+		`max by (odd) (` + all + ` unless on (n) {n=~".*[135]"})`,
+		`(` + all + ` > on (odd) group_left avg by (odd) (` + all + `)) / 2`,
+	}
+	req := randomAggregate(r, d)
+	req.PromQL = queries[r.IntN(len(queries))]
+	return req
+}
