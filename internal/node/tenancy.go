@@ -44,7 +44,7 @@ func newPlacerClient(n *node) *placer.Client {
 func (n *node) fellowReplicas() []*topology.Node {
 	t := n.topology.Snapshot()
 	self := t.Node(n.Self.Name)
-	if self == nil || self.IsSpare() {
+	if self == nil || self.IsSpare() || self.Shard >= t.Shards { // an heir has its seat before its shard exists
 		return nil
 	}
 	replicas := t.Replicas(self.Shard)
