@@ -151,7 +151,7 @@ func Open(dir string, id version.Identity, opts Options) (*Store, error) {
 	s.versions.Publish(func(v *version.View) { v.Subjects = subjects })
 	s.jobs = compact.New(s.versions, compact.Host{
 		Applied: s.Applied, IsScanned: s.scanner.IsBusy, HasSpareMemory: s.memory.isSpare, OnDurable: opts.OnDurable, Tick: s.tick,
-		BeforeSeal: func(f *version.Frozen, rest func() error) error {
+		IndexSealed: func(f *version.Frozen, rest func() error) error {
 			return s.sealed.cover(f, s.versions.Budget.Newest(), rest)
 		},
 	})

@@ -24,8 +24,8 @@ type Host struct {
 	IsScanned func() bool
 	// HasSpareMemory reports whether the memtables of a view are far from their limit.
 	HasSpareMemory func(*version.View) bool
-	// BeforeSeal is called with each memtable that is about to be sealed. It calls rest now and then.
-	BeforeSeal func(f *version.Frozen, rest func() error) error
+	// IndexSealed is called with each memtable while it is being sealed, and returns before the seal shows. It calls rest now and then.
+	IndexSealed func(f *version.Frozen, rest func() error) error
 	// OnDurable, if set, follows each seal.
 	OnDurable func()
 	// Tick is called by the timer. It must call EndTick, unless the store is closed.

@@ -70,16 +70,17 @@ func (q *Scheduler) seal(c *version.Contents, batch []*version.Frozen) error {
 			readers[i].AddMemtable(f.Memtable, false)
 		}
 	}
-	for _, f := range batch {
-		if err := q.host.BeforeSeal(f, pace.rest); err != nil {
-			return err
-		}
-	}
 	var (
-		keys    []*version.TableFile
-		keysErr error
-		writing sync.WaitGroup
+		keys              []*version.TableFile
+		keysErr, indexErr error
+		writing           sync.WaitGroup
 	)
+	writing.Go(func() {
+		rest := q.NewThrottle(Seal).rest
+		for i := 0; i < len(batch) && indexErr == nil; i++ {
+			indexErr = q.host.IndexSealed(batch[i], rest)
+		}
+	})
 	// A burst of new series waits for this, so the two kinds of file are written side by side.
 	writing.Go(func() {
 		rows, note := read.RowsOf(q.versions, read.TableCursors(nil, fresh, version.AllNumbers, nil)), progress.counter()
@@ -103,7 +104,7 @@ func (q *Scheduler) seal(c *version.Contents, batch []*version.Frozen) error {
 	writing.Wait()
 	stubs, stubsErr := q.sealAttached(last.End.Index)
 	added := slices.Concat(version.FilesOf(keys), version.FilesOf(stubs), version.FilesOf(segments))
-	if err := cmp.Or(keysErr, stubsErr, err); err != nil {
+	if err := cmp.Or(keysErr, stubsErr, err, indexErr); err != nil {
 		q.versions.DiscardAll(added)
 		return err
 	}

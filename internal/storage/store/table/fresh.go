@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // ManyFresh is the number of series from which a Fresh part should soon be written to a file.
@@ -207,7 +208,9 @@ func (c *freshCursor) Next() error {
 	s := c.selection
 	for tests := 0; c.next < len(c.order); {
 		i := c.order[c.next]
-		c.next++
+		if c.next++; s == nil && c.subset == nil {
+			c.prefetch()
+		}
 		if !c.subset.mayHave(c.first+uint64(i)) || c.shapes != nil && c.listed[c.shapes[i]] {
 			continue
 		}
@@ -229,6 +232,15 @@ func (c *freshCursor) Next() error {
 	}
 	c.row = Row{}
 	return nil
+}
+
+// prefetch starts loading keys that the cursor will soon reach. In the order of keys, each is two cache misses away.
+func (c *freshCursor) prefetch() {
+	const ahead = 4
+	if c.next+2*ahead < len(c.order) {
+		vector.PrefetchAt(&c.keys[c.order[c.next+2*ahead]])
+		vector.Prefetch(c.keys[c.order[c.next+ahead]])
+	}
 }
 
 func (c *freshCursor) gains(i uint32) bool {
