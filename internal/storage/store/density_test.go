@@ -297,7 +297,8 @@ func TestDensityCatchesMutants(t *testing.T) {
 	requireCaught(t, map[string][]string{
 		"a seal opens all room at once":           {burst, "memory.go", "0) * 3 / 4", "0) * 0"},
 		"a ragged end hides a gap":                {ragged, "segment/gaps.go", "< inner+raggedMillis", "< inner"},
-		"workers leave the memtable's end behind": {backlog, "replay.go", "max(samples.Times.End, p.newest)", "min(samples.Times.End, p.newest)"},
+		"workers leave the memtable's end behind": {backlog, "head/pusher.go", "h.Times.Hull(p.times), h.series", "h.Times, h.series"},
+		"workers count no series":                 {backlog, "head/pusher.go", "p.series++", "p.series += 0"},
 		"workers misnumber new series":            {backlog, "replay.go", "next+uint64(len(w.commands.Keys))", "next"},
 		"a seal drops what its workers leave":     {seal, "output/parallel.go", "for i := b.encoded; i < len(b.rows)", "for i := b.encoded + 1; i < len(b.rows)"},
 		"a gap includes the sample before it":     {gaps, "segment/gaps.go", "/unitMillis + 1)", "/ unitMillis)"},

@@ -48,7 +48,7 @@ type PastReader interface {
 // SealInterval returns about how often a node of 2 GiB seals, if so many series report each minute and memory is ample.
 func SealInterval(seriesCount int64) time.Duration {
 	const commandBytes = 6 // of a live sample
-	const workers = 2      // that replay a memtable, in a node of 2 GiB
+	const workers = 4      // that replay a memtable, in a node of 2 GiB
 	minutes := workers * maxReplayCost * bytesPerCost / (bytesPerCost + commandBytes) / max(seriesCount, 1)
 	return min(time.Duration(max(minutes, 1))*time.Minute, maxMemtableAge)
 }

@@ -2,12 +2,12 @@ package store
 
 import (
 	"context"
+	"errors"
 	"math/bits"
 	"runtime"
 	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
+	"sync/atomic"
 
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -16,18 +16,24 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/head"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/value"
+	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
-// A replica that starts, or catches up, has a backlog of commands to apply. Nearly all their samples only extend the last
-// line of a series in the memtable, which touches nothing that another series uses. So several workers read the same
-// commands, and each pushes the samples of its own share of the series. The few other samples are added afterwards.
+// A replica that starts, or catches up, has a backlog of commands to apply. Nearly all their samples only extend the tail
+// of a series in the memtable, which touches nothing that another series uses. So workers take a run of commands in two steps.
+// First each reads a part of the commands, and deals their samples out by series. Then each pushes the samples of
+// a share of the series, with a head.Pusher. The few other samples are added afterwards.
 // Their order does not matter, since a leader has accepted no two for the same series and time.
 
 const (
-	// A store has a worker for each bytesPerWorker of its budget. Every worker reads every command, so few are of use.
-	bytesPerWorker, maxReplayWorkers = 384 << 20, 8
-	// A run of commands is worth the workers from minRunBytes on. maxRunBytes bounds what they leave for afterwards.
-	minRunBytes, maxRunBytes = 32 << 10, MaxCommandBytes
+	// A store has a worker for each bytesPerWorker of its budget.
+	bytesPerWorker, maxReplayWorkers = 192 << 20, 12
+	// With more shares than workers, one that starts late takes fewer.
+	sharesPerWorker = 3
+	// A run of commands is worth the workers from minRunBytes on. A long one spares them waits for one another,
+	// but takes six times its size from a memtable that may be full. So only a large store has runs beyond one command's limit.
+	minRunBytes, runBytesPerWorker = 32 << 10, 256 << 10
 )
 
 func replayWorkers(b budget.Budget) int {
@@ -47,7 +53,7 @@ func (s *Store) applyBacklog(ctx context.Context, first uint64, commands [][]byt
 	}
 	defer s.applying.Unlock()
 	v, state := s.versions.Current(), &s.machine.state
-	run, bytes := acceptedRun(commands, v.Generation())
+	run, bytes := acceptedRun(commands, v.Generation(), max(workers*runBytesPerWorker, MaxCommandBytes))
 	if bytes < minRunBytes || first <= state.Index || state.Marked.Bitmap != nil || v.Backlog > 0 || s.makeRoom(ctx) != nil {
 		return 0
 	}
@@ -59,18 +65,18 @@ func (s *Store) applyBacklog(ctx context.Context, first uint64, commands [][]byt
 	w.index = first + uint64(len(run)) - 1
 	s.machine.begun.Store(w.index)
 	w.active.ReplayCost += int64(len(run) + bytes/bytesPerCost)
-	if w.addInParallel(run, workers) != nil {
-		return 0 // a command is malformed, which Apply reports; adding the same samples again changes nothing
+	if w.addInParallel(run, bytes, workers) != nil {
+		return 0 // a command is malformed, which Apply reports
 	}
 	s.advance(w.index)
 	return len(run)
 }
 
 // acceptedRun returns the first commands that only add accepted samples and new series, and their size.
-func acceptedRun(commands [][]byte, generation uint64) (run [][]byte, bytes int) {
+func acceptedRun(commands [][]byte, generation uint64, maxBytes int) (run [][]byte, bytes int) {
 	var r command.Reader
 	for i, cmd := range commands {
-		if command.KindOf(cmd) != command.Accepted || bytes+len(cmd) > maxRunBytes || r.Reset(cmd) != nil || r.Generation != generation {
+		if command.KindOf(cmd) != command.Accepted || bytes+len(cmd) > maxBytes || r.Reset(cmd) != nil || r.Generation != generation {
 			return commands[:i], bytes
 		}
 		bytes += len(cmd)
@@ -84,38 +90,70 @@ type runCommand struct {
 	firstNumber uint64
 }
 
-func (w *writer) addInParallel(run [][]byte, workers int) error {
+// A replay is the scratch memory for one run of commands.
+type replay struct {
+	commands []runCommand
+	parts    []replayPart
+	rests    [][]head.Sample // what the pusher of each share has refused
+}
+
+var idleReplays = sync.Pool{New: func() any { return new(replay) }}
+
+func (w *writer) addInParallel(run [][]byte, bytes, workers int) error {
+	r := idleReplays.Get().(*replay)
+	defer r.recycle()
+	next := w.store.machine.state.NextNumber
+	for _, cmd := range run {
+		_ = w.commands.Reset(cmd) // acceptedRun has read it
+		r.commands, next = append(r.commands, runCommand{cmd, next}), next+uint64(len(w.commands.Keys))
+	}
 	samples := w.active.Samples
 	day := chunk.WindowStart(max(samples.Times.End, series.MinTime))
-	pushers := make([]*pusher, workers)
-	commands, next := make([]runCommand, len(run)), w.store.machine.state.NextNumber
-	for i, cmd := range run {
-		_ = w.commands.Reset(cmd) // acceptedRun has read it
-		commands[i], next = runCommand{cmd, next}, next+uint64(len(w.commands.Keys))
+	r.divide(bytes, workers, day)
+	inParallel(workers, len(r.parts), func(i int) { r.parts[i].err = r.parts[i].read() })
+	count, times := 0, version.NoTimes
+	for i := range r.parts {
+		if err := r.parts[i].err; err != nil {
+			return err
+		}
+		count, times = count+r.parts[i].count, times.Hull(r.parts[i].times)
 	}
-	var all errgroup.Group
+
 	w.active.Mu.Lock()
 	defer w.active.Mu.Unlock()
-	for i := range pushers {
-		p := idlePushers.Get().(*pusher)
-		defer p.recycle()
-		p.samples, p.day, p.share, p.shares, p.newest, pushers[i] = samples, day, uint64(i), uint64(workers), day, p
-		p.oldest = day + chunk.Window - 1
-		all.Go(func() error { return p.pushAll(commands) })
-	}
-	err := all.Wait() // a new series has no line, so the workers have left all its samples
-	for i := 0; i < len(run) && err == nil; i++ {
-		if err = w.commands.Reset(run[i]); err == nil {
-			err = w.numberKeys(true)
+	// Nothing may fail once the new series have their numbers, since Apply would number them again.
+	for _, cmd := range run {
+		if err := errors.Join(w.commands.Reset(cmd), w.numberKeys(true)); err != nil {
+			return err
 		}
 	}
-	for _, p := range pushers {
-		if p.pushed > 0 {
-			samples.Times.End = max(samples.Times.End, p.newest)
-			w.active.ReplayCost += int64(p.pushed)
-			w.count(piece.Range{Start: p.oldest, End: p.newest}, p.pushed)
+	pushers := samples.Pushers(len(r.rests), count)
+	inParallel(workers, len(pushers), func(share int) {
+		rest := r.rests[share][:0]
+		for i := range r.parts {
+			rest = pushers[share].Push(r.parts[i].shares[share], rest)
 		}
-		for items := range slices.Chunk(p.rest, head.WarmSeries) {
+		r.rests[share] = rest
+	})
+	if samples.Collect(); count > 0 {
+		w.active.ReplayCost += int64(count)
+		w.count(times, count)
+	}
+	return w.addRests(r)
+}
+
+// addRests adds what the workers have left.
+func (w *writer) addRests(r *replay) (err error) {
+	for _, rest := range r.rests {
+		for some := range slices.Chunk(rest, head.WarmSeries) {
+			w.active.Samples.WarmSamples(some)
+			for i := 0; i < len(some) && err == nil; i++ {
+				err = w.active.Samples.AddSample(some[i], &w.head)
+			}
+		}
+	}
+	for i := range r.parts {
+		for items := range slices.Chunk(r.parts[i].others, head.WarmSeries) {
 			for w.warm(items); len(items) > 0 && err == nil; {
 				items, err = w.addFirst(items)
 			}
@@ -124,42 +162,80 @@ func (w *writer) addInParallel(run [][]byte, workers int) error {
 	return err
 }
 
-// A pusher is one worker. It takes the single samples of one day, in one of some shares of the series.
-type pusher struct {
-	samples       *head.Head
-	day           int64
-	share, shares uint64
-
-	pushed         int
-	oldest, newest int64          // bound the times of the pushed samples
-	rest           []command.Item // the other items of its share
-
-	commands   command.Reader
-	items, own [head.WarmSeries]command.Item
-	numbers    [head.WarmSeries]uint64
-	runs       batch.Decoder
-	owned      int
+// divide gives each worker a part with about the same number of the commands' bytes.
+func (r *replay) divide(bytes, workers int, day int64) {
+	r.parts = slices.Grow(r.parts[:0], workers)[:workers]
+	r.rests = slices.Grow(r.rests[:0], sharesPerWorker*workers)[:sharesPerWorker*workers]
+	commands, taken := r.commands, 0
+	for i := range r.parts {
+		n := 0
+		for ; n < len(commands) && taken*workers < bytes*(i+1); n++ {
+			taken += len(commands[n].command)
+		}
+		p := &r.parts[i]
+		p.commands, p.day, p.shares, commands = commands[:n], day, slices.Grow(p.shares[:0], len(r.rests))[:len(r.rests)], commands[n:]
+	}
 }
 
-var idlePushers = sync.Pool{New: func() any { return new(pusher) }}
-
-func (p *pusher) recycle() {
-	clear(p.rest)
-	*p = pusher{rest: p.rest[:0]}
-	idlePushers.Put(p)
+func (r *replay) recycle() {
+	clear(r.commands)
+	r.commands = r.commands[:0]
+	for i := range r.parts {
+		p := &r.parts[i]
+		clear(p.others)
+		*p = replayPart{shares: p.shares, others: p.others[:0]}
+	}
+	idleReplays.Put(r)
 }
 
-func (p *pusher) pushAll(run []runCommand) error {
-	defer p.pushOwn()
-	for _, cmd := range run {
-		if err := p.commands.Reset(cmd.command); err != nil {
+// inParallel calls do for each number below count. Whichever of the workers is free takes the next, since some start late.
+func inParallel(workers, count int, do func(int)) {
+	var (
+		next    atomic.Int64
+		running sync.WaitGroup
+	)
+	work := func() {
+		for i := int(next.Add(1)); i <= count; i = int(next.Add(1)) {
+			do(i - 1)
+		}
+	}
+	for range workers - 1 {
+		running.Go(work)
+	}
+	work()
+	running.Wait()
+}
+
+// A replayPart is some consecutive commands of a run, and their items.
+type replayPart struct {
+	commands []runCommand
+	day      int64
+
+	shares [][]head.Sample // the single samples of that day, by the share of their series
+	count  int             // of those
+	times  piece.Range     // of those
+	others []command.Item
+	err    error
+
+	reader command.Reader
+	items  [head.WarmSeries]command.Item
+	runs   batch.Decoder
+}
+
+func (p *replayPart) read() error {
+	p.times = version.NoTimes
+	for i := range p.shares {
+		p.shares[i] = p.shares[i][:0]
+	}
+	for _, cmd := range p.commands {
+		if err := p.reader.Reset(cmd.command); err != nil {
 			return err
 		}
-		for i := range p.commands.Keys {
-			p.commands.Numbers = append(p.commands.Numbers, cmd.firstNumber+uint64(i))
+		for i := range p.reader.Keys {
+			p.reader.Numbers = append(p.reader.Numbers, cmd.firstNumber+uint64(i))
 		}
 		for {
-			items, err := p.commands.Read(p.items[:])
+			items, err := p.reader.Read(p.items[:])
 			if err != nil {
 				return err
 			}
@@ -174,34 +250,22 @@ func (p *pusher) pushAll(run []runCommand) error {
 	return nil
 }
 
-func (p *pusher) take(items []command.Item) error {
+func (p *replayPart) take(items []command.Item) error {
 	for i := range items {
 		item := &items[i]
-		if share, _ := bits.Mul64(item.Number*0x9e3779b97f4a7c15, p.shares); share != p.share { // Fibonacci hashing
+		if item.Value != nil && uint64(item.Time-p.day) < uint64(chunk.Window) {
+			// Fibonacci hashing of groups of neighbours, whose places in the index share cache lines.
+			share, _ := bits.Mul64(item.Number/64*0x9e3779b97f4a7c15, uint64(len(p.shares)))
+			p.shares[share] = append(p.shares[share], head.Sample{Number: item.Number, Time: item.Time, Value: value.ReadScaled(item.Value)})
+			p.count, p.times = p.count+1, p.times.Hull(piece.Range{Start: item.Time, End: item.Time})
 			continue
 		}
 		if item.Value == nil {
-			// Nothing may fail once the new series have their numbers, since Apply would number them again.
-			if _, err := p.runs.Decode(item.Run); err != nil {
+			if _, err := p.runs.Decode(item.Run); err != nil { // while the run of commands may still fail
 				return err
 			}
 		}
-		if item.Value == nil || uint64(item.Time-p.day) >= uint64(chunk.Window) {
-			p.rest = append(p.rest, *item)
-			continue
-		}
-		p.own[p.owned], p.numbers[p.owned], p.newest = *item, item.Number, max(p.newest, item.Time)
-		p.oldest = min(p.oldest, item.Time)
-		if p.owned++; p.owned == len(p.own) {
-			p.pushOwn()
-		}
+		p.others = append(p.others, *item)
 	}
 	return nil
-}
-
-func (p *pusher) pushOwn() {
-	left := len(p.rest)
-	p.samples.Warm(p.numbers[:p.owned], false)
-	p.rest = p.samples.Push(p.own[:p.owned], p.rest)
-	p.pushed, p.owned = p.pushed+p.owned-(len(p.rest)-left), 0
 }

@@ -17,6 +17,8 @@ type arena struct {
 
 	nextHalf uint32 // the other side of the last half given out, if it is still unused
 	epoch    int64  // the time of the first sample
+
+	stock *stock // if set, takes the place of the free and the unused lines
 }
 
 const (
@@ -32,6 +34,9 @@ func (a *arena) at(i uint32) *line { return &a.pages[i/pageLines][i%pageLines] }
 
 // allocate returns a line that may hold anything.
 func (a *arena) allocate() uint32 {
+	if a.stock != nil {
+		return pop(&a.stock.lines)
+	}
 	if i := a.free; i != 0 {
 		a.free = a.at(i).previous
 		return i
@@ -53,11 +58,16 @@ func (a *arena) addPage() {
 
 // release frees a line or a half, and returns the line before it.
 func (a *arena) release(i uint32) (previous uint32) {
-	if isHalf(i) {
-		a.releaseHalf(i)
-		return 0
+	if !isHalf(i) {
+		previous = a.at(i).previous
 	}
-	l := a.at(i)
-	previous, l.previous, a.free = l.previous, a.free, i
+	switch {
+	case a.stock != nil:
+		a.stock.released = append(a.stock.released, i)
+	case isHalf(i):
+		a.releaseHalf(i)
+	default:
+		a.at(i).previous, a.free = a.free, i
+	}
 	return previous
 }

@@ -43,15 +43,17 @@ func (a *arena) half(ref uint32) *half {
 	return &(*[2]half)(unsafe.Pointer(a.at(ref &^ halfBit >> 1)))[ref&1]
 }
 
-// allocateHalf returns a half that may hold anything.
 func (a *arena) allocateHalf() uint32 {
+	if a.stock != nil {
+		return pop(&a.stock.halves)
+	}
 	if ref := a.nextHalf; ref != 0 {
 		a.nextHalf = 0
 		return ref
 	}
 	ref := a.allocate()<<1 | halfBit
 	a.nextHalf = ref | 1
-	*a.half(a.nextHalf) = half{} // which is not free
+	*a.at(placeOf(ref)) = line{} // so that neither half is free
 	return ref
 }
 
@@ -104,7 +106,7 @@ func (a *arena) keep(tail *uint32, l *line) {
 // moveToLine is keep without the use of a half.
 func (a *arena) moveToLine(tail *uint32, l *line) {
 	if *tail != 0 {
-		a.releaseHalf(*tail)
+		a.release(*tail)
 	}
 	*tail = a.allocate()
 	*a.at(*tail) = *l

@@ -28,6 +28,8 @@ type Head struct {
 
 	tails index // of their last lines
 	lines arena
+	// pushers keep their stocks from one use to the next.
+	pushers []*Pusher
 
 	folds         index // 1 + a place in folded
 	folded        []*folded
@@ -74,9 +76,14 @@ func (h *Head) Moved() int64 { return h.lines.moved }
 
 // Add adds a sample, whose value is encoded by package value. It replaces one of the same time.
 func (h *Head) Add(number uint64, t int64, encoded []byte, scratch *Scratch) error {
+	return h.AddSample(Sample{number, t, value.ReadScaled(encoded)}, scratch)
+}
+
+// AddSample is Add for a value that is decoded.
+func (h *Head) AddSample(s Sample, scratch *Scratch) error {
 	h.reserve(1)
-	h.Times = h.Times.Hull(piece.Range{Start: t, End: t})
-	return h.addToTail(number, h.tails.place(number), t, value.ReadScaled(encoded), scratch)
+	h.Times = h.Times.Hull(piece.Range{Start: s.Time, End: s.Time})
+	return h.addToTail(s.Number, h.tails.place(s.Number), s.Time, s.Value, scratch)
 }
 
 // AddSamples is Add for each of some items, none of which is a run. Their series should be warm.
@@ -113,7 +120,7 @@ func (h *Head) addToTail(number uint64, tail *uint32, t int64, v value.Scaled, s
 		}
 	}
 	h.lines.add(tail, t, v)
-	if isHalf(*tail) || h.lines.at(*tail).tailLen() < foldLength(number) {
+	if h.lines.length(*tail) < foldLength(number) {
 		return nil
 	}
 	return h.foldTail(number, tail, scratch)
@@ -146,17 +153,4 @@ func (h *Head) AddRun(number uint64, samples chunk.Samples, encoded []byte, scra
 		h.count(number)
 	}
 	return h.fold(number, samples, encoded, scratch)
-}
-
-// Push adds those of some single samples that only extend the last line of their series, and appends the others to rest.
-// Goroutines may push at once if no two have the same series. The caller must raise Times.End to cover them.
-// Their series should be warm.
-func (h *Head) Push(items, rest []command.Item) []command.Item {
-	for i := range items {
-		item := &items[i]
-		if tail := h.tails.get(item.Number); tail == 0 || !h.lines.extend(tail, item.Time, value.ReadScaled(item.Value), foldLength(item.Number)) {
-			rest = append(rest, *item)
-		}
-	}
-	return rest
 }

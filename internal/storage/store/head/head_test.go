@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"unsafe"
 
@@ -144,23 +145,70 @@ func TestAHeadHoldsWhatAMapDoes(t *testing.T) {
 				check(t, h.AddRun(s.number, run, nil, scratch))
 			}
 		}
-		newest, count := maps.Collect(h.Newest), 0
-		for _, s := range sources {
-			h.Warm([]uint64{s.number, math.MaxUint64}, true)
-			if s.requireLoaded(t, h); len(s.held) > 0 {
-				s.requireFound(t, h, newest[s.number])
-				count++
-			}
-			for time := range s.held {
-				if time < h.Times.Start || time > h.Times.End || s.number < h.FirstNumber || s.number > h.LastNumber {
-					t.Fatalf("seed %d: series %d at %d is outside the head's bounds", seed, s.number, time)
-				}
-			}
-		}
+		newest, count := maps.Collect(h.Newest), requireHeld(t, h, sources)
 		if h.Len() != count || len(newest) != count {
 			t.Fatalf("seed %d: %d series, of which Newest gives %d, want %d", seed, h.Len(), len(newest), count)
 		}
 	}
+}
+
+func TestPushersAndTheHeadTogetherHoldWhatAMapDoes(t *testing.T) {
+	const shares = 3
+	pushed := 0
+	for seed := range uint64(20) {
+		r, h, scratch := rand.New(rand.NewPCG(seed, 2)), New(0), new(Scratch)
+		var sources []*source
+		for i := range uint64(200) {
+			sources = append(sources, newSource(r, 1+i))
+		}
+		for range 60 {
+			var samples, rests [shares][]Sample
+			for _, i := range r.Perm(1 + r.IntN(len(sources))) {
+				for range 1 + r.IntN(3) {
+					time, v := sources[i].next(r, true)
+					samples[i%shares] = append(samples[i%shares], Sample{sources[i].number, time, value.Scale(v)})
+				}
+			}
+			var pushing sync.WaitGroup
+			for i, p := range h.Pushers(shares, r.IntN(400)) {
+				pushing.Go(func() { rests[i] = p.Push(samples[i], nil) })
+			}
+			pushing.Wait()
+			h.Collect()
+			for i, rest := range rests {
+				pushed += len(samples[i]) - 2*len(rest)
+				for _, s := range rest {
+					check(t, h.AddSample(s, scratch))
+				}
+			}
+			requireHeld(t, h, sources[len(sources)-3:])
+		}
+		if count := requireHeld(t, h, sources); h.Len() != count {
+			t.Fatalf("seed %d: %d series, want %d", seed, h.Len(), count)
+		}
+	}
+	if pushed < 0 {
+		t.Error("the pushers have refused most samples")
+	}
+}
+
+// requireHeld checks all that h says of some sources, and counts those that have samples.
+func requireHeld(t *testing.T, h *Head, sources []*source) (count int) {
+	t.Helper()
+	newest := maps.Collect(h.Newest)
+	for _, s := range sources {
+		h.Warm([]uint64{s.number, math.MaxUint64}, true)
+		if s.requireLoaded(t, h); len(s.held) > 0 {
+			s.requireFound(t, h, newest[s.number])
+			count++
+		}
+		for time := range s.held {
+			if time < h.Times.Start || time > h.Times.End || s.number < h.FirstNumber || s.number > h.LastNumber {
+				t.Fatalf("series %d at %d is outside the head's bounds", s.number, time)
+			}
+		}
+	}
+	return count
 }
 
 // addMinutes gives each of many series a reading in some minutes, and returns the bytes that its lines then take for each.

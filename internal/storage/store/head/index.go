@@ -53,6 +53,16 @@ func (x *index) get(number uint64) uint32 {
 	return x.probe(keyOf(number)).refs[number%bucketRefs]
 }
 
+// find is place without a change of the index. It returns nil if the number has no bucket yet.
+func (x *index) find(number uint64) *uint32 {
+	if x.used > 0 {
+		if b := x.probe(keyOf(number)); b.key != 0 {
+			return &b.refs[number%bucketRefs]
+		}
+	}
+	return nil
+}
+
 // prefetch starts loading what get will need.
 func (x *index) prefetch(number uint64) {
 	if x.used > 0 {

@@ -79,6 +79,15 @@ func (h *Head) Warm(numbers []uint64, whole bool) {
 	}
 }
 
+// WarmSamples is Warm for the series of up to WarmSeries samples, which are about to be added.
+func (h *Head) WarmSamples(samples []Sample) {
+	var numbers [WarmSeries]uint64
+	for i := range samples {
+		numbers[i] = samples[i].Number
+	}
+	h.Warm(numbers[:len(samples)], false)
+}
+
 func (h *Head) warmTails(numbers []uint64, whole bool) {
 	if h.tails.used == 0 {
 		return

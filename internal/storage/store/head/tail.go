@@ -142,6 +142,14 @@ func (a *arena) extend(tail uint32, t int64, v value.Scaled, limit int) bool {
 	return true
 }
 
+// length returns the number of a tail's samples.
+func (a *arena) length(tail uint32) int {
+	if isHalf(tail) {
+		return int(a.half(tail).cells) + 1
+	}
+	return a.at(tail).tailLen()
+}
+
 // newest returns the time of a tail's last sample.
 func (a *arena) newest(tail uint32) int64 {
 	if isHalf(tail) {
