@@ -151,6 +151,25 @@ func TestANightReadsOnlyWhatItSends(t *testing.T) {
 	})
 }
 
+func TestALookBackCutsTheExcerptsWithoutReadingTheirOrigins(t *testing.T) {
+	withNights(t, 1500, func(n *nights) {
+		raw := dailyJob(tenth, oslo, 2)
+		n.learn(raw)
+		leaveAlone()
+		check(n, n.Close())
+		slow := &slowDisk{FS: n.disk}
+		n.Store = openStore(n, n.options(slow))
+		before, stepped := n.excerptFiles(), raw
+		stepped.Start = 1 - 5*minute
+		n.learn(raw, stepped)
+		time.Sleep(time.Minute)
+		if held := n.Stats().ExcerptBytes; slices.Equal(before, n.excerptFiles()) || int64(slow.bytes()) > held*3/2 {
+			n.Errorf("%d bytes of excerpts were made anew by reading %d, or not at all", held, slow.bytes())
+		}
+		n.requireCheap(stream.Request{Start: lastNight.Start + stepped.Start, End: lastNight.End})
+	})
+}
+
 func TestAnExcerptServesOnlyScansOfItsOwnSeries(t *testing.T) {
 	withNights(t, 100, func(n *nights) {
 		for _, match := range []string{`{zone=~"1|2"}`, `{zone="1"}`, `metric1{zone="2"}`, `{zone=~"1|3"}`, `{zone!="1",id!=""}`, "*"} {

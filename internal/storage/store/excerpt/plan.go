@@ -40,6 +40,8 @@ type Order struct {
 	// One of these is the origin.
 	table   *version.TableFile
 	segment *version.SegmentFile
+	// former, if set, is the excerpt that the new one replaces.
+	former *version.Excerpt
 
 	form     version.ExcerptForm
 	cuts     []int64
@@ -86,6 +88,7 @@ func (p *Plan) planFile(f version.File, describe func(*Order) bool) {
 			if p.Kept, room = append(p.Kept, e), room-e.Bytes(); order.isMetBy(e) {
 				continue
 			}
+			order.former = e
 		}
 		if order.form != version.TooLarge {
 			p.Due = append(p.Due, order)

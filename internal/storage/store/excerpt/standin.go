@@ -66,13 +66,19 @@ func (in StandIns) SegmentsIn(all []*version.SegmentFile, span piece.Range, cont
 		})
 		if e == nil {
 			segments = append(segments, f)
-			continue
+		} else {
+			segments = appendParts(segments, f, e)
 		}
-		for _, part := range e.Parts {
-			standIn := *f // with what the manifest knows of deletions and replacements
-			standIn.Record, standIn.Info, standIn.Origin, standIn.Excerpt = part.Record, part.Info, f, e
-			segments = append(segments, &standIn)
-		}
+	}
+	return segments
+}
+
+// appendParts appends the files of a segment's excerpt, in the order of their times.
+func appendParts(segments []*version.SegmentFile, origin *version.SegmentFile, e *version.Excerpt) []*version.SegmentFile {
+	for _, part := range e.Parts {
+		standIn := *origin // with what the manifest knows of deletions and replacements
+		standIn.Record, standIn.Info, standIn.Origin, standIn.Excerpt = part.Record, part.Info, origin, e
+		segments = append(segments, &standIn)
 	}
 	return segments
 }

@@ -127,16 +127,27 @@ func (w *writer) partStarts() (starts []int64) {
 	return starts
 }
 
+// sources returns the files from which a segment's excerpt is made. A job with new borders, as a look-back gives them,
+// only needs the former copy cut once more, and that is a small part of the origin.
+func (w *writer) sources() []*version.SegmentFile {
+	if e := w.order.former; e != nil && e.Form == version.FullCopy && e.From == 0 {
+		return appendParts(nil, w.order.segment, e)
+	}
+	return []*version.SegmentFile{w.order.segment}
+}
+
 func (w *writer) fill(out *output.SegmentWriter) error {
 	w.out, w.written, out.Pause = out, 0, w.pause
-	r := read.New([]*version.SegmentFile{w.order.segment}, version.NewTombstoneSet(nil).Pick(func(*version.Tombstone) bool { return false }), version.ReadAheadBytes)
+	r := read.New(w.sources(), version.NewTombstoneSet(nil).Pick(func(*version.Tombstone) bool { return false }), version.ReadAheadBytes)
 	walk := read.NewWalk(r, &stream.Scan{Request: stream.Request{Content: stream.Samples}})
 	defer walk.Close()
 	tables := StandIns{Contents: w.contents, Subjects: []*version.Subject{w.order.subject}, Exact: w.order.subject, Open: (*version.TableFile).Cursor}
 	err := walk.Seek(tables.TableCursors(r.Numbers, w.selection(), nil), nil, nil)
 	for err == nil && walk.Row.Key != nil {
-		if row := walk.Row; row.Selected && r.Numbers.Has(row.Number) {
-			err = w.addSeries(row, r.Segments[0].Focus(row.Key, row.Number))
+		for _, source := range r.Segments {
+			if row := walk.Row; err == nil && row.Selected && source.NumberRange().Has(row.Number) {
+				err = w.addSeries(row, source.Focus(row.Key, row.Number))
+			}
 		}
 		if err == nil {
 			err = cmp.Or(walk.Next(), w.versions.Stopped())
