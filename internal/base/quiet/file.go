@@ -45,6 +45,9 @@ func (f *File) try(offset, size int64, into []byte) (isCached bool) {
 	if r.isUnsupported {
 		f.isUnsupported.Store(true)
 	}
+	if !r.isCached { // the disk is cold, and the ordinary call that follows wakes the monitor anyway
+		tries.Store(maxTries)
+	}
 	return r.isCached
 }
 

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"io"
 	"net"
 	"sync/atomic"
 
@@ -66,6 +67,13 @@ func (b *Batching) Write(p []byte) (int, error) {
 		return len(p), nil
 	}
 	return len(p), b.flush()
+}
+
+// ReadFrom serves a request's body without TLS, which net/http would otherwise write in pieces of 32 KiB.
+func (b *Batching) ReadFrom(r io.Reader) (int64, error) {
+	buffer := flow.NewBuffer(BatchBytes)
+	defer buffer.Release()
+	return io.CopyBuffer(struct{ io.Writer }{b}, r, buffer.Bytes[:BatchBytes])
 }
 
 func (b *Batching) flush() error {
