@@ -29,6 +29,8 @@ const (
 	// Frames above frameMax would save no wake-ups, since credit is granted in bursts,
 	// and each further size would keep a pool of idle buffers.
 	frameMax = 128 << 10
+	// A task is woken by each frame, since it waits for little else. With few shards its windows have room for larger ones.
+	taskFrameMax = 512 << 10
 	// windowHorizon is longer than it takes to replace a node, so the tiers above rarely notice that.
 	windowHorizon = 500 * time.Millisecond
 	// A window that reads ahead holds two large frames at least.
@@ -107,7 +109,7 @@ func (r *streamRun) windowLimits(req stream.Request, role quorum.Role) flow.Wind
 	}
 	switch {
 	case r.req.readAhead > 0 && role == quorum.Data:
-		limits.Floor, limits.ReadsAhead = r.req.readAhead, true
+		limits.Floor, limits.ReadsAhead, limits.MaxFrame = r.req.readAhead, true, taskFrameMax
 	case r.req.readAhead > 0 && role == quorum.Witness:
 		limits.Floor, limits.ReadsAhead = witnessAhead, true
 	case req.Content == stream.Digests:

@@ -22,6 +22,9 @@ const SteadyWindow = 64 << 10
 // maxBurst keeps the credit that is held back small beside what a long link has in flight.
 const maxBurst = 1 << 20
 
+// A window that reads ahead holds only two frames until they have the size readAheadFrame, and four beyond that.
+const readAheadFrame = 128 << 10
+
 // WindowLimits bound a Window.
 type WindowLimits struct {
 	Floor, Max int
@@ -148,7 +151,7 @@ func (w *Window) resize(target int) Grant {
 	target = min(target, w.size)
 	w.frame = min(floorPowerOfTwo(max(target/4, min(target/2, SteadyWindow/2))), w.limits.MaxFrame)
 	if w.limits.ReadsAhead {
-		w.frame = min(floorPowerOfTwo(target/2), w.limits.MaxFrame)
+		w.frame = min(floorPowerOfTwo(max(target/4, min(target/2, readAheadFrame))), w.limits.MaxFrame)
 	}
 	grant := Grant{Bytes: w.size - w.outstanding, Frame: w.frame}
 	w.outstanding, w.consumed = w.size, 0

@@ -6,10 +6,11 @@ import (
 )
 
 // A File reads what the page cache has of an open file. It is safe for concurrent use.
-// Wherever it says no, as it always does before Linux 6.5 and on tmpfs, the caller takes the ordinary way.
+// Wherever it says no, as it always does before Linux 6.5, the caller takes the ordinary way.
 type File struct {
-	raw           syscall.RawConn
-	isUnsupported atomic.Bool
+	raw syscall.RawConn
+	// These say that the kernel or the file system lacks cachestat, or reads that never wait.
+	cannotTell, cannotRead atomic.Bool
 }
 
 // NewFile returns a File for the descriptor behind raw.
@@ -27,25 +28,29 @@ var tries atomic.Int64
 
 // ReadCached fills p, if the page cache has all those bytes.
 func (f *File) ReadCached(p []byte, offset int64) bool {
-	return len(p) <= maxCachedRead && f.try(offset, int64(len(p)), p)
+	return len(p) <= maxCachedRead && !f.cannotRead.Load() && mayTry() && f.try(offset, int64(len(p)), p)
 }
 
 // IsCached reports whether the page cache has some bytes, or is fetching them.
 func (f *File) IsCached(offset, size int64) bool { return f.try(offset, size, nil) }
 
-// try says no once the monitor is needed, so that the caller's ordinary call wakes it.
+// SkipsPrefetch is IsCached for a caller that would otherwise make an ordinary call to fetch the bytes.
+func (f *File) SkipsPrefetch(offset, size int64) bool { return mayTry() && f.IsCached(offset, size) }
+
+// mayTry says no once the monitor is needed, so that the caller's ordinary call wakes it.
+func mayTry() bool { return !needsMonitor() && tries.Add(1) <= maxTries }
+
 func (f *File) try(offset, size int64, into []byte) (isCached bool) {
-	if size <= 0 || f.isUnsupported.Load() || needsMonitor() || tries.Add(1) > maxTries {
-		return false
-	}
 	r := cachedRange{offset: offset, size: size, into: into}
-	if f.raw.Control(r.try) != nil {
+	if size <= 0 || f.cannotTell.Load() || f.raw.Control(r.try) != nil {
 		return false
 	}
-	if r.isUnsupported {
-		f.isUnsupported.Store(true)
-	}
-	if !r.isCached { // the disk is cold, and the ordinary call that follows wakes the monitor anyway
+	switch {
+	case r.cannotTell:
+		f.cannotTell.Store(true)
+	case r.cannotRead:
+		f.cannotRead.Store(true)
+	case !r.isCached: // the disk is cold, and the ordinary call that follows wakes the monitor anyway
 		tries.Store(maxTries)
 	}
 	return r.isCached
@@ -56,5 +61,5 @@ type cachedRange struct {
 	offset, size int64
 	into         []byte // nil if the bytes are not wanted
 
-	isCached, isUnsupported bool
+	isCached, cannotTell, cannotRead bool
 }

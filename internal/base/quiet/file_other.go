@@ -3,4 +3,4 @@
 package quiet
 
 // try fails, since only Linux can tell what the page cache has.
-func (r *cachedRange) try(uintptr) { r.isUnsupported = true }
+func (r *cachedRange) try(uintptr) { r.cannotTell = true }

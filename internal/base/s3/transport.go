@@ -35,6 +35,7 @@ func NewTransport(socketBytes int) (*http.Transport, error) {
 		if err != nil {
 			return nil, err
 		}
+		socket.SkipLocalPacing(conn)
 		if socketBytes > 0 {
 			_ = conn.(*net.TCPConn).SetWriteBuffer(socketBytes) // fails only on a connection that is broken
 		}

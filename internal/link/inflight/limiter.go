@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
 )
 
 const (
@@ -86,6 +88,11 @@ func (l *Limiter) Bound() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return int(l.bound.bytes)
+}
+
+// largestFrame keeps frames small beside the bound, which each grant may pass by two of them.
+func (l *Limiter) largestFrame() int {
+	return max(2*LargeFrame, flow.BufferSize(int(l.bound.bytes)/8))
 }
 
 // update makes a change, and then lets go of all that it allows.

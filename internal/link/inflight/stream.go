@@ -37,6 +37,7 @@ func (l *Limiter) NewStream(host string, send func(g flow.Grant, probe bool)) *S
 func (s *Stream) Grant(g flow.Grant) {
 	l := s.limiter
 	l.update(func(time.Time) {
+		g.Frame = min(g.Frame, l.largestFrame())
 		switch {
 		case s.closed:
 			return

@@ -46,8 +46,8 @@ func (p *BoundedParquet) takeWorkspace() *workspace {
 	w := idleWorkspaces.Take()
 	if s := &w.shape; !slices.Equal(s.Columns, p.Columns) || s.PlainValues != p.PlainValues || s.Layout != p.Layout ||
 		s.BlockSamples != p.BlockSamples || s.BatchBytes != p.BatchBytes {
-		// Growing to some megabytes by itself, a batch would copy five times as much.
-		*w = workspace{shape: *p, batchRoom: make([]byte, 0, p.BatchBytes)}
+		// Growing to some megabytes by itself, a batch would copy five times as much. It overshoots by a series.
+		*w = workspace{shape: *p, batchRoom: make([]byte, 0, p.BatchBytes+p.BatchBytes/8)}
 		w.shape.HasTime, w.shape.Resampling = nil, nil
 	}
 	return w

@@ -33,8 +33,14 @@ func (f quietFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (f quietFile) Prefetch(offset, length int64) error {
-	if f.cached.IsCached(offset, length) {
+	if f.cached.SkipsPrefetch(offset, length) {
 		return nil
 	}
 	return f.File.Prefetch(offset, length)
+}
+
+// IsCached reports whether the page cache is known to have some of f's bytes.
+func (f *File) IsCached(offset, size int64) bool {
+	file, ok := f.File.(quietFile)
+	return ok && file.cached.IsCached(offset, size)
 }

@@ -156,10 +156,11 @@ func (r *Reader) fetch(buf []byte, offset, size int64) ([]byte, error) {
 		*r.slow() = 0
 		return r.bulk.Fetch(buf, offset, int(size))
 	}
-	began := time.Now()
+	// Busy cores make reads slow too, so the kernel is asked about the one that would decide.
+	isCached, began := *r.slow() == 1 && r.file.IsCached(offset, size), time.Now()
 	data, err := r.file.Fetch(buf, offset, int(size))
 	*r.slow()++
-	if time.Since(began) < cacheTime(size) {
+	if isCached || time.Since(began) < cacheTime(size) {
 		*r.slow() = 0
 	}
 	return data, err
