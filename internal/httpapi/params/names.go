@@ -1,6 +1,7 @@
 package params
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
@@ -69,7 +70,7 @@ func (f *Form) RefuseUnread() error { return f.refuse(func(string) bool { return
 var misplaceable = []string{
 	"match[]", "query", "time", "start", "end", "step", "agg", "lookback_delta", "tz", "timeout", "limit",
 	"format", "native_version", "allow_partial", "allow_unconfirmed", "shard_wait", "shards", "skip_shards", "after", "after_time", "through",
-	"continues", "cluster", "thin", "tz_rules", "tz_digest", "cutoff", "match", "lookback", "day", "dry_run",
+	"continues", "cluster", "thin", "tz_rules", "tz_digest", "cutoff", "match", "lookback", "day", "month", "year", "as_of", "dry_run",
 	extraLabel, extraFilters, bareExtraFilters,
 }
 
@@ -77,6 +78,37 @@ var misplaceable = []string{
 // pass that mean nothing in Sluice, since their clients send some for other servers and for proxies.
 func (f *Form) RefuseMisplaced() error {
 	return f.refuse(func(name string) bool { return slices.Contains(misplaceable, name) })
+}
+
+// Ignored returns the warning for the parameters that RefuseMisplaced has let pass, or "" if none could matter.
+func (f *Form) Ignored() string {
+	const listed = 5
+	var names []string
+	for name := range f.values {
+		if _, isRead := f.declared[name]; !isRead && !isHarmless(name, f.values.Get(name)) {
+			names = append(names, name)
+		}
+	}
+	if names == nil {
+		return ""
+	}
+	slices.Sort(names)
+	warning := fmt.Sprintf("Sluice does not know the parameters %.32q, and has ignored them", names[:min(len(names), listed)])
+	if slices.Contains(names, "dedup") {
+		warning += "; series that differ in a replica label all count, so select one replica"
+	}
+	return warning
+}
+
+// isHarmless recognises what clients of Thanos, VictoriaMetrics and caches send, where Sluice's answer is what they ask for anyway.
+func isHarmless(name, value string) bool {
+	switch name {
+	case "_", "nocache", "max_source_resolution", "deny_partial_response":
+		return true
+	case "dedup", "partial_response":
+		return value == "false" || value == "0"
+	}
+	return false
 }
 
 func (f *Form) refuse(matters func(unread string) bool) error {

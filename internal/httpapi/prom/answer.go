@@ -42,6 +42,7 @@ type answer struct {
 	shape     parser.ValueType
 	overrides stream.OverrideSet
 	coverage  coverage
+	ignored   string // the warning of params.Form.Ignored
 
 	decoder   chunk.Decoder
 	buffer    *flow.Buffer // holds text, unless that has outgrown it

@@ -17,6 +17,7 @@ type answerID struct {
 	result      results.ID
 	limit       int
 	acceptsGzip bool
+	ignored     string
 }
 
 // recall reports whether finish can send a body that was made before. Otherwise finish may keep this one.
@@ -25,7 +26,7 @@ func (a *answer) recall(result results.Source, kept *keptAnswers) (found bool) {
 	if !isRemembered || len(a.overrides.All().Shards) > 0 {
 		return false
 	}
-	key := answerID{id, a.limit, a.out.AcceptsGzip()}
+	key := answerID{id, a.limit, a.out.AcceptsGzip(), a.ignored}
 	a.keep = func(body respond.Body) { kept.Put(key, body, cap(body.Bytes)) }
 	a.recalled, found = kept.Get(key)
 	return found

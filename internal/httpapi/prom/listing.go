@@ -39,7 +39,7 @@ func (s *server) listing(endpoint string, content stream.Content) http.HandlerFu
 		err := s.list(w, r, l)
 		s.outcomes.Record(w, r, endpoint, respond.PrometheusStatus(err), err)
 
-		outcome := outcomeOf(err, l.truncated)
+		outcome := outcomeOf(err, l.truncated).warn(l.ignored)
 		outcome.Warnings = result.WithOverrides(outcome.Warnings, l.overrides.All())
 		if err == nil {
 			outcome.Warnings = append(outcome.Warnings, l.coverage.report(w, l.out.HasBegun())...)
@@ -82,6 +82,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 	if err := cmp.Or(err, l.coverage.read(form, &req), form.RefuseMisplaced()); err != nil || req.Start > req.End {
 		return err
 	}
+	l.ignored = form.Ignored()
 	if err := s.cancelled.Check(r.Header.Get(result.ContinuesHeader)); err != nil {
 		return err
 	}
@@ -183,6 +184,7 @@ type list struct {
 	truncated bool
 	overrides stream.OverrideSet
 	coverage  coverage
+	ignored   string // the warning of params.Form.Ignored
 }
 
 func (l *list) copy(ctx context.Context, source backend.Source) error {

@@ -43,6 +43,14 @@ func outcomeOf(err error, truncated bool) outcome {
 	}
 }
 
+// warn adds a warning, unless that is empty.
+func (o outcome) warn(warning string) outcome {
+	if warning != "" {
+		o.Warnings = append(o.Warnings, warning)
+	}
+	return o
+}
+
 func errorType(failure *fault.Error) string {
 	if failure.NeverFits() {
 		return "execution"

@@ -26,7 +26,7 @@ func (s *server) query(endpoint string, isRange bool) http.HandlerFunc {
 		began, answer := time.Now(), newAnswer(w, r, s.ledger, isRange)
 		defer answer.close()
 		err := s.evaluate(w, r, answer)
-		status, ending := respond.PrometheusStatus(err), outcomeOf(err, answer.truncated)
+		status, ending := respond.PrometheusStatus(err), outcomeOf(err, answer.truncated).warn(answer.ignored)
 		switch {
 		case errors.Is(err, errTimeout):
 			ending.ErrorType = "timeout"
@@ -66,6 +66,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	if err := cmp.Or(err, answer.coverage.read(form, &req), form.RefuseMisplaced()); err != nil {
 		return err
 	}
+	answer.ignored = form.Ignored()
 	req.Lookback = cmp.Or(req.Lookback, s.topology.Snapshot().Lookback.Milliseconds())
 	plan, err := form.Plan(&req)
 	if err != nil {

@@ -91,7 +91,14 @@ func TestOnlyPrometheussEndpointsLetAnUnknownParameterPass(t *testing.T) {
 	c := meters(t, time.Unix(600, 0))
 	const low = "?match[]=low&start=600&end=720&"
 	for _, path := range []string{"query?query=low&", "query_range?query=low&start=600&end=720&step=60&", "series" + low, "labels?"} {
-		expect(t, path, post(t, c, "/api/v1/"+path+"aggregate=sum"), 200, "")
+		expect(t, path, post(t, c, "/api/v1/"+path+"aggregate=sum"), 200, `parameters [\"aggregate\"], and has ignored them`)
+		expect(t, path, post(t, c, "/api/v1/"+path+"as_of=600"), 400, "would ignore as_of")
+		for range 3 { // an answer that is remembered must keep neither the warning, nor its lack
+			expect(t, path, post(t, c, "/api/v1/"+path+"dedup=true"), 200, "select one replica")
+			if reply := post(t, c, "/api/v1/"+path+"dedup=false&nocache=1"); strings.Contains(reply.Text, "warnings") {
+				t.Errorf("%s warns of harmless parameters: %s", path, reply.Text)
+			}
+		}
 	}
 	const refusal = "would ignore aggregate"
 	for _, path := range []string{
