@@ -35,8 +35,8 @@ func scheduleFor(role topology.Role, nodes, cores int) schedule {
 		return schedule{procs: 2 * leastProcs, slack: time.Millisecond}
 	case crowded:
 		return schedule{procs: 1, slack: time.Millisecond}
-	case role == topology.Worker: // nobody waits for its timers
-		return schedule{slack: time.Millisecond}
+	case role == topology.Worker:
+		return schedule{}
 	default:
 		return schedule{procs: max(leastProcs, 2*cores/nodes)}
 	}
