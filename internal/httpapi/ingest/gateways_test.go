@@ -18,10 +18,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/dev/promtest"
 	"kestrelgrid.example/sluice/internal/format/gateway/influx"
 	"kestrelgrid.example/sluice/internal/format/gateway/otlp"
 	"kestrelgrid.example/sluice/internal/format/protofield"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -261,4 +265,29 @@ func FuzzGzipBody(f *testing.F) {
 			t.Fatalf("got %d %s, and %d bytes stay reserved", answer.Code, answer.Body, server.ledger.Reserved())
 		}
 	})
+}
+
+func TestAGatewaysRequestGivesTheSameKeysWhenItIsReadAgain(t *testing.T) {
+	f := newFixture(t)
+	f.ledger = flow.NewLedger(1 << 30) // on the smallest budget, a write keeps its keys
+	var first, second []string
+	f.save = func(_ context.Context, _ wire.Kind, source write.Source, _ int64) (write.Result, error) {
+		first, second = nil, nil
+		mayReread := source.CanReread()
+		source.Read(func(key series.Key, _ *chunk.Samples) bool { first = append(first, key.String()); return true })
+		source.Shrink(0, mayReread)
+		return write.Result{}, source.Reread(func(key series.Key) { second = append(second, key.String()) })
+	}
+	for path, text := range map[string]string{
+		"/write": "kw,site=b note=\"text\",value=1",
+		otlpPath: gaugeRequest(`{},{"timeUnixNano":1,"asInt":1}`),
+	} {
+		f.postTo(path+"?extra_label=site=a", strings.NewReader(zipped(text)), "Content-Type", "application/json", "Content-Encoding", "gzip")
+		if want := []string{`{__name__="kw",site="a"}`}; !slices.Equal(first, want) || !slices.Equal(second, want) {
+			t.Errorf("%s gives %q, and then %q", path, first, second)
+		}
+	}
+	if got := f.unsaved(influxEndpoint, "text"); got != 1 {
+		t.Errorf("one refusal is counted %v times", got)
+	}
 }

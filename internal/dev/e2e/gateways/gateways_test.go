@@ -34,9 +34,9 @@ type rig struct {
 	client      *http.Client
 }
 
-func up(t *testing.T) rig {
+func up(t *testing.T, flags ...string) rig {
 	t.Parallel()
-	c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0", "--secure")
+	c := e2e.Up(t, append([]string{"--shards", "1", "--leaves", "0", "--mids", "0", "--secure"}, flags...)...)
 	r := rig{Cluster: c, t: t, credentials: c.State().Credentials}
 	trust, err := auth.ClientTLS(filepath.Join(r.credentials, auth.CAFile))
 	r.must(err)

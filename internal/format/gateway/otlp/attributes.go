@@ -36,8 +36,25 @@ type attributes struct {
 
 func (a *attributes) reset() { a.all, a.bytes, a.err = a.all[:0], 0, nil }
 
+// onlyField returns the content of a message that is one short field with the tag, as nearly all keys' values are.
+func onlyField(message []byte, tag protofield.Tag) (content []byte, ok bool) {
+	if n := len(message) - 2; n >= 0 && n < 0x80 && protofield.Tag(message[0]) == tag && int(message[1]) == n {
+		return message[2:], true
+	}
+	return nil, false
+}
+
 // cutPair returns a KeyValue's key, and its AnyValue.
 func cutPair(message []byte) (key, value []byte, _ error) {
+	if len(message) > 2 && int(message[1]) < min(0x80, len(message)-2) { // two short fields, which the collector sends in reverse
+		first, rest := message[2:2+int(message[1])], message[2+int(message[1]):]
+		if value, ok := onlyField(rest, pairValue); ok && protofield.Tag(message[0]) == pairKey {
+			return first, value, nil
+		}
+		if key, ok := onlyField(rest, pairKey); ok && protofield.Tag(message[0]) == pairValue {
+			return key, first, nil
+		}
+	}
 	fields := protofield.Scan(message)
 	for fields.Next() {
 		switch fields.Tag {
@@ -57,7 +74,11 @@ func (a *attributes) add(key, anyValue []byte, names *namer) {
 	}
 	name, badKey := names.label(key)
 	value, badValue := textOf(anyValue)
-	if a.err = cmp.Or(badKey, badValue); a.err != nil || len(value) == 0 || string(name) == model.MetricNameLabel {
+	if badKey != nil || badValue != nil {
+		a.err = cmp.Or(badKey, badValue)
+		return
+	}
+	if len(value) == 0 || string(name) == model.MetricNameLabel {
 		return
 	}
 	if a.bytes += len(name) + len(value); a.bytes > series.MaxLabelBytes || len(a.all) == series.MaxLabels {

@@ -53,7 +53,7 @@ type Decoder struct {
 	point    point
 	given    int // of the point's samples
 
-	labels  gateway.Labels
+	labels  labeller
 	key     series.Key
 	samples chunk.Samples
 	refusal gateway.Refusal
@@ -94,6 +94,7 @@ func (d *Decoder) Next() (series.Key, *chunk.Samples, error) {
 			return d.nextInfo()
 		case seek(&d.resources, requestResources):
 			d.metric = metric{}
+			d.labels.forget()
 			if err := d.resource.read(d.resources.Bytes, &d.namer); err != nil {
 				return d.refuse(gateway.Malformed, err)
 			}
@@ -121,33 +122,17 @@ func (d *Decoder) readPoint(message []byte) (gateway.Reason, error) {
 	if d.metric.refusal != nil {
 		return gateway.Unsupported, d.metric.refusal
 	}
-	switch err := d.point.read(message, d.metric.kind, &d.namer); {
+	switch err := d.point.read(message, d.metric.kind, &d.labels); {
 	case errors.Is(err, errInexact):
 		return gateway.Inexact, err
 	case err != nil:
 		return gateway.Unsupported, err
 	}
-	if err := d.sealLabels(&d.point.attributes, &d.resource.promoted); err != nil {
+	if err := d.labels.sealPoint(message, d.metric.kind, &d.resource, &d.namer); err != nil {
 		return gateway.BadLabels, err
 	}
 	d.resource.noteTime(d.point.time)
 	return "", nil
-}
-
-// sealLabels gives d.labels the resource's job and instance, and then the lists' attributes. Of two with one name, the first stays.
-func (d *Decoder) sealLabels(lists ...*attributes) error {
-	d.labels.Reset()
-	d.labels.Add(jobLabel, d.resource.job)
-	d.labels.Add(instanceLabel, d.resource.instance)
-	for _, list := range lists {
-		if list.err != nil {
-			return list.err
-		}
-		for _, a := range list.all {
-			d.labels.AddDefault(a.name, a.value)
-		}
-	}
-	return d.labels.Seal()
 }
 
 func (d *Decoder) nextOfPoint() (series.Key, *chunk.Samples, error) {
@@ -173,7 +158,7 @@ var targetInfo = []byte("target_info")
 func (d *Decoder) nextInfo() (series.Key, *chunk.Samples, error) {
 	d.metric = metric{sentName: targetInfo}
 	d.resource.takeInfo(&d.samples)
-	if err := d.sealLabels(&d.resource.described); err != nil {
+	if err := d.labels.seal(&d.resource, &d.resource.described); err != nil {
 		return d.refuse(gateway.BadLabels, err)
 	}
 	key, err := d.labels.Key(targetInfo, "", nil)

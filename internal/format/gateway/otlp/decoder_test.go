@@ -143,11 +143,19 @@ func randomRequest(t testing.TB, random *rand.Rand) pmetric.Metrics {
 		default:
 			m.SetEmptySummary()
 		}
-		for range 1 + random.IntN(3) {
+		before := pcommon.NewMap()
+		for range 1 + random.IntN(4) {
 			p := addPoint(random, m)
 			p.SetTimestamp(pcommon.Timestamp(1767225600e9 + random.Int64N(600e9)))
 			p.SetFlags(pmetric.DefaultDataPointFlags.WithNoRecordedValue(random.IntN(8) == 0))
-			fill(t, random, p.Attributes(), "phase", "a.b", "a_b", "a-b", "Zone", "2nd", "_private", "x__y", "job", "le", "__name__")
+			if random.IntN(2) == 0 {
+				fill(t, random, p.Attributes(), "phase", "a.b", "a_b", "a-b", "Zone", "2nd", "_private", "x__y", "job", "le", "__name__")
+			} else { // the same keys as before, with other values
+				for key := range before.All() {
+					p.Attributes().PutStr(key, pick(random, "b", "c\x01"))
+				}
+			}
+			before = p.Attributes()
 		}
 	}
 	return request

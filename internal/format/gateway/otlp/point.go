@@ -1,7 +1,6 @@
 package otlp
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -44,7 +43,7 @@ const (
 const (
 	// MaxBuckets limits the buckets of a histogram, and the quantiles of a summary.
 	MaxBuckets = 2000
-	// pointBytes bounds the memory of a point, beside its attributes.
+	// pointBytes bounds the memory of a point.
 	pointBytes = 64 * MaxBuckets
 )
 
@@ -84,30 +83,53 @@ func (s sample) appendBound(dst []byte) []byte { return strconv.AppendFloat(dst,
 
 // A point is one data point, as the samples that Prometheus makes of it.
 type point struct {
-	attributes attributes
-	time       int64 // in milliseconds
-	samples    []sample
+	time    int64 // in milliseconds
+	samples []sample
 
 	counts, bounds []uint64 // a histogram's, as they are sent
 }
 
-// read takes a point of a metric of the given kind, or says why that cannot be kept.
-func (p *point) read(message []byte, kind protofield.Tag, names *namer) error {
+// read takes a point of a metric of the given kind, or says why that cannot be kept. It passes labels each attribute.
+func (p *point) read(message []byte, kind protofield.Tag, labels *labeller) error {
 	p.samples = p.samples[:0]
-	flags, err := p.readHeader(message, kind, names)
-	if err != nil {
-		return err
+	attributeTag, flagsTag := attributeTagOf(kind), pointFlags
+	if kind == histogram {
+		flagsTag = histogramFlags
 	}
+	var nanoseconds, flags, number uint64
+	var numberTag protofield.Tag
+	fields := protofield.Scan(message)
+	for labels.beginPoint(); fields.Next(); {
+		switch fields.Tag {
+		case attributeTag:
+			labels.offer(fields.Bytes)
+		case pointTime:
+			nanoseconds = fields.Number
+		case numberAsDouble, numberAsInt:
+			numberTag, number = fields.Tag, fields.Number
+		case flagsTag:
+			flags = fields.Number
+		}
+	}
+	p.time = int64(nanoseconds / uint64(time.Millisecond))
 	isStale := flags&uint64(metricspb.DataPointFlags_DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK) != 0
+	err := fields.Err()
 	switch {
+	case err != nil:
+	case nanoseconds == 0:
+		err = errNoTime
 	case kind == histogram:
 		err = p.readHistogram(message)
 	case kind == summary:
 		err = p.readSummary(message)
-	case isStale:
-		p.add(asValue, 0, 0)
+	case isStale || numberTag == numberAsDouble:
+		p.add(asValue, 0, math.Float64frombits(number))
+	case numberTag != numberAsInt:
+		err = errNoValue
+	case !gateway.IsExact(gateway.Magnitude(int64(number))):
+		err = errInexact
 	default:
-		err = p.readNumber(message)
+		p.add(asValue, 0, float64(int64(number)))
 	}
 	if isStale {
 		for i := range p.samples {
@@ -117,61 +139,23 @@ func (p *point) read(message []byte, kind protofield.Tag, names *namer) error {
 	return err
 }
 
+func attributeTagOf(kind protofield.Tag) protofield.Tag {
+	if kind == histogram {
+		return histogramAttribute
+	}
+	return pointAttribute
+}
+
 func (p *point) add(r role, bound, value float64) {
 	p.samples = append(p.samples, sample{r, bound, value})
-}
-
-// readHeader takes what every kind of point has, and checks that its fields can be told apart.
-func (p *point) readHeader(message []byte, kind protofield.Tag, names *namer) (flags uint64, _ error) {
-	attributeTag, flagsTag := pointAttribute, pointFlags
-	if kind == histogram {
-		attributeTag, flagsTag = histogramAttribute, histogramFlags
-	}
-	p.attributes.reset()
-	var nanoseconds uint64
-	fields := protofield.Scan(message)
-	for fields.Next() {
-		switch fields.Tag {
-		case pointTime:
-			nanoseconds = fields.Number
-		case flagsTag:
-			flags = fields.Number
-		case attributeTag:
-			key, value, err := cutPair(fields.Bytes)
-			if err != nil {
-				return 0, err
-			}
-			p.attributes.add(key, value, names)
-		}
-	}
-	p.attributes.finish()
-	if p.time = int64(nanoseconds / uint64(time.Millisecond)); nanoseconds == 0 {
-		return 0, cmp.Or(fields.Err(), errNoTime)
-	}
-	return flags, fields.Err()
-}
-
-func (p *point) readNumber(message []byte) error {
-	value, err := 0.0, errNoValue
-	for fields := protofield.Scan(message); fields.Next(); {
-		switch fields.Tag {
-		case numberAsDouble:
-			value, err = math.Float64frombits(fields.Number), nil
-		case numberAsInt:
-			if value, err = float64(int64(fields.Number)), nil; !gateway.IsExact(gateway.Magnitude(int64(fields.Number))) {
-				err = errInexact
-			}
-		}
-	}
-	p.add(asValue, 0, value)
-	return err
 }
 
 func (p *point) readHistogram(message []byte) (err error) {
 	p.counts, p.bounds = p.counts[:0], p.bounds[:0]
 	var count, total uint64
 	hasSum := false
-	for fields := protofield.Scan(message); err == nil && fields.Next(); {
+	fields := protofield.Scan(message)
+	for err == nil && fields.Next() {
 		switch fields.Tag {
 		case pointCount:
 			count = fields.Number
@@ -220,7 +204,8 @@ func appendRepeated(list []uint64, field *protofield.Scanner) ([]uint64, error) 
 func (p *point) readSummary(message []byte) (err error) {
 	p.add(asSum, 0, 0)
 	p.add(asCount, 0, 0)
-	for fields := protofield.Scan(message); err == nil && fields.Next(); {
+	fields := protofield.Scan(message)
+	for err == nil && fields.Next() {
 		switch fields.Tag {
 		case pointSum:
 			p.samples[0].value = math.Float64frombits(fields.Number)

@@ -45,8 +45,8 @@ func contentOf(anyValue []byte) (content protofield.Scanner, _ error) {
 
 // textOf returns an AnyValue as the collector's AsString does: a string as it is, and most else as JSON.
 func textOf(anyValue []byte) ([]byte, error) {
-	if n := len(anyValue); n >= 2 && protofield.Tag(anyValue[0]) == stringValue && int(anyValue[1]) == n-2 && n-2 < 0x80 {
-		return anyValue[2:], nil // a short string, as nearly all are
+	if text, ok := onlyField(anyValue, stringValue); ok {
+		return text, nil
 	}
 	content, err := contentOf(anyValue)
 	switch number := math.Float64frombits(content.Number); {
