@@ -132,6 +132,9 @@ func (c *exportCommand) run(cmd *cobra.Command, args []string) error {
 	if err == nil {
 		err = c.settleShardCount(cmd)
 	}
+	if err == nil {
+		err = c.settleScope(cmd)
+	}
 	switch {
 	case err != nil:
 	case c.estimate:

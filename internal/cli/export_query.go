@@ -100,6 +100,21 @@ func (c *exportCommand) settleShardCount(cmd *cobra.Command) error {
 	return err
 }
 
+// settleScope has the jobs record what their token may see, if they leave anything behind. The part of a plan must see what the plan saw.
+func (c *exportCommand) settleScope(cmd *cobra.Command) (err error) {
+	switch {
+	case c.isPart:
+		return c.job.Client.CheckScope(cmd.Context(), "the plan", c.job.Query.Scope)
+	case c.estimate, c.parts == 0 && (c.job.Out == "" || c.job.Out == "-"):
+		return nil
+	}
+	c.job.Query.Scope, err = c.job.Client.Scope(cmd.Context())
+	for i := range c.earlierDays {
+		c.earlierDays[i].Query.Scope = c.job.Query.Scope
+	}
+	return err
+}
+
 // settleLookback gives the jobs the cluster's look-back if they have none. The part of a plan has the plan's.
 func (c *exportCommand) settleLookback(cmd *cobra.Command) (err error) {
 	if cmd.Flags().Changed("part") {

@@ -229,6 +229,6 @@ func compareEnds(a, b series.Key) int {
 func (q *Query) sameJob(other *Query) bool {
 	return q.Start == other.Start && q.End == other.End && q.Step == other.Step && q.Months == other.Months && q.Agg == other.Agg &&
 		q.Zone == other.Zone && q.Lookback == other.Lookback &&
-		q.PromQL == other.PromQL && slices.Equal(q.Shards, other.Shards) && q.ShardCount == other.ShardCount &&
+		q.PromQL == other.PromQL && q.Scope == other.Scope && slices.Equal(q.Shards, other.Shards) && q.ShardCount == other.ShardCount &&
 		slices.Equal(slices.Sorted(slices.Values(q.Match)), slices.Sorted(slices.Values(other.Match)))
 }

@@ -88,9 +88,11 @@ type KeyRange struct {
 type Query struct {
 	Match  []string `json:"match"`
 	PromQL string   `json:"promql,omitempty"` // in place of Match
-	Start  int64    `json:"start_ms"`
-	End    int64    `json:"end_ms"` // inclusive
-	Step   int64    `json:"step_ms,omitempty"`
+	// Scope has the selectors to which a token or a proxy has limited the export, if any.
+	Scope string `json:"scope,omitempty"`
+	Start int64  `json:"start_ms"`
+	End   int64  `json:"end_ms"` // inclusive
+	Step  int64  `json:"step_ms,omitempty"`
 	// Months takes the place of Step, so that an earlier release finds no step, and refuses the query.
 	Months int    `json:"step_months,omitempty"`
 	Agg    string `json:"agg,omitempty"`

@@ -3,13 +3,20 @@ package result
 import "kestrelgrid.example/sluice/internal/base/fault"
 
 const (
-	// ShardsPath is where a GET is answered with a ShardCount.
+	// ShardsPath is where a GET is answered with a View.
 	ShardsPath = "/api/v1/export/shards"
 	// ShardCountHeader stands in for an export's parameter shard_count. Sluice's own clients send it.
 	ShardCountHeader = "Sluice-Shard-Count"
 	// SiteHeader is on every response of a node that is in a site. It has the site's name, escaped as in a URL's query.
 	SiteHeader = "Sluice-Site"
 )
+
+// A View is what a job must know of the cluster, as its client sees it, before it begins.
+type View struct {
+	ShardCount
+	// Scope is the client's selector.Scope as text, if that is limited. A server of release 94bc2de8 applies none.
+	Scope string `json:"scope,omitempty"`
+}
 
 // A ShardCount says how many shards a cluster has, and how many it began with.
 type ShardCount struct {

@@ -3,6 +3,7 @@
 package export
 
 import (
+	"cmp"
 	"log/slog"
 	"net/http"
 	"runtime"
@@ -86,10 +87,13 @@ func RegisterOpener(mux *route.Mux, config Config, open backend.Opener) {
 }
 
 func (s *server) serveShards(w http.ResponseWriter, r *http.Request) error {
-	t := s.Topology.Snapshot()
-	return AnswerJSON(w, r, func() (any, error) {
-		return result.ShardCount{Now: t.Shards, First: t.FirstShards()}, params.OfURL(r).AllowScope().RefuseUnread()
-	})
+	t, form := s.Topology.Snapshot(), params.OfURLWithMemory(r, s.Ledger)
+	scope, err := form.Scope()
+	view := result.View{ShardCount: result.ShardCount{Now: t.Shards, First: t.FirstShards()}}
+	if scope.IsLimited() {
+		view.Scope = scope.String()
+	}
+	return AnswerJSON(w, r, func() (any, error) { return view, cmp.Or(err, form.RefuseUnread()) })
 }
 
 // clusterOf returns the topology by which a request that was read with ExportPlan numbers its shards.

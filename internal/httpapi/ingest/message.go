@@ -62,7 +62,11 @@ func (m *message) open(content []byte) (decoder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return m.allowed.apply(next), nil
+	next = m.allowed.apply(next)
+	if f, ok := m.format.(inventiveFormat); ok && !m.allowed.isUnlimited {
+		next = skipMadeUp(next, f)
+	}
+	return next, nil
 }
 
 // saveAll saves all of m, one write after the other. What is refused for good is no error, but counted in m.tally.

@@ -89,8 +89,11 @@ func answerOTLP(w http.ResponseWriter, encoding otlp.Encoding, status int, answe
 type otlpRequest struct {
 	encoding otlp.Encoding
 	// points is set once a decoder has reached the end of the message.
-	points int
+	points   int
+	gaveInfo bool
 }
+
+func (f *otlpRequest) hasMadeUp() bool { return f.gaveInfo }
 
 // copies is how many times its size a message takes while it is read.
 func (f *otlpRequest) copies() int {
@@ -124,7 +127,7 @@ func (f *otlpRequest) open(content []byte) (_ decoder, err error) {
 	}
 	return func() (series.Key, *chunk.Samples, error) {
 		key, samples, err := decoder.Next()
-		if err != nil && errors.Is(err, io.EOF) {
+		if f.gaveInfo = decoder.GaveInfo; err != nil && errors.Is(err, io.EOF) {
 			f.points = decoder.Points
 		}
 		return key, samples, err

@@ -94,3 +94,20 @@ func (m *message) refuseOutOfScope() (err error) {
 	m.next, err = m.open(m.content.Bytes)
 	return err
 }
+
+// An inventiveFormat adds series of its own to those that were sent, as OTLP adds target_info.
+type inventiveFormat interface {
+	// hasMadeUp reports whether the series that its decoder has last returned is such a one.
+	hasMadeUp() bool
+}
+
+// skipMadeUp returns a decoder that passes over the made-up series outside the scope, since their sender has lost nothing.
+func skipMadeUp(next decoder, format inventiveFormat) decoder {
+	return func() (series.Key, *chunk.Samples, error) {
+		for {
+			if key, samples, err := next(); !errors.Is(err, errOutOfScope) || !format.hasMadeUp() {
+				return key, samples, err
+			}
+		}
+	}
+}

@@ -131,7 +131,7 @@ func describe(q fetch.Query) files.Query {
 		q.Step = 0
 	}
 	return files.Query{
-		Match: q.Match, PromQL: q.PromQL, Start: q.Start, End: q.End, Step: q.Step, Months: q.Months, Agg: q.Agg,
+		Match: q.Match, PromQL: q.PromQL, Scope: q.Scope, Start: q.Start, End: q.End, Step: q.Step, Months: q.Months, Agg: q.Agg,
 		Zone: q.Zone, ZoneRules: q.ZoneRules, Lookback: q.Lookback,
 		Shards: q.Shards, ShardCount: q.ShardCount, After: q.After.Key, AfterTime: q.After.AfterTime(), Through: q.Through,
 	}
@@ -140,7 +140,7 @@ func describe(q fetch.Query) files.Query {
 // queryOf is the reverse of describe.
 func queryOf(q files.Query) fetch.Query {
 	return fetch.Query{
-		Match: q.Match, PromQL: q.PromQL, Start: q.Start, End: q.End, Agg: q.Agg,
+		Match: q.Match, PromQL: q.PromQL, Scope: q.Scope, Start: q.Start, End: q.End, Agg: q.Agg,
 		Step: cmp.Or(q.Step, int64(q.Months)*calendar.MeanMonth), Months: q.Months,
 		Zone: q.Zone, ZoneRules: q.ZoneRules, Lookback: q.Lookback,
 		Shards: q.Shards, ShardCount: q.ShardCount, After: series.After(q.After, q.AfterTime), Through: q.Through,

@@ -22,6 +22,9 @@ var ErrExpired = errors.New("some of its time has expired in the cluster")
 
 // IsStale reports whether a new export of m's query would hold anything else. It reads none of the export's files.
 func IsStale(ctx context.Context, client *fetch.Client, m *files.Manifest) (bool, error) {
+	if err := client.CheckScope(ctx, "the export", m.Query.Scope); err != nil {
+		return false, err
+	}
 	c, err := beginComparison(ctx, client, m, queryOf(m.Query))
 	if err == nil {
 		err = c.findStale(ctx)

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/encode"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 // errRejected marks a result that arrived whole, but is not to be published.
@@ -115,6 +116,8 @@ func otherQuery(was, now files.Query) string {
 		return fmt.Sprintf("another query, %.200q", was.PromQL)
 	case was.PromQL != now.PromQL || !sameSet(was.Match, now.Match):
 		return fmt.Sprintf("other series, %.200s", strings.Join(was.Match, " and "))
+	case was.Scope != now.Scope:
+		return "a token that sees " + fetch.DescribeScope(was.Scope)
 	case was.Step != now.Step || was.Months != now.Months || was.Agg != now.Agg:
 		return "another --step or --agg"
 	case !sameSet(was.Shards, now.Shards):

@@ -37,6 +37,8 @@ type Query struct {
 	Written bool
 	// Cluster, if set, is the id of the only cluster that may answer.
 	Cluster string
+	// Scope is what Client.Scope has given. It is only recorded, since the server applies it anyway.
+	Scope string
 	// Cutoff, if set, is what Client.Cutoff has given. A Start that means "from the beginning" moves up to it.
 	Cutoff *int64
 	// Unchecked lists the shards that were away when the cutoff was checked. The result has a gap for each.

@@ -59,7 +59,8 @@ func describeJob(m *files.Manifest) string {
 		Shards     []int    `json:"shards,omitempty"`
 		ShardCount int      `json:"shard_count,omitempty"`
 		Zone       string   `json:"tz,omitempty"`
-	}{slices.Sorted(slices.Values(q.Match)), q.PromQL, q.Step, q.Months, q.Agg, slices.Sorted(slices.Values(q.Shards)), q.ShardCount, m.DateZone})
+		Scope      string   `json:"scope,omitempty"`
+	}{slices.Sorted(slices.Values(q.Match)), q.PromQL, q.Step, q.Months, q.Agg, slices.Sorted(slices.Values(q.Shards)), q.ShardCount, m.DateZone, q.Scope})
 	return string(text)
 }
 

@@ -79,7 +79,7 @@ func stallAfter(t *testing.T, c *e2e.Cluster, limit int64) (string, <-chan struc
 		handler := http.Handler(http.HandlerFunc(unavailable))
 		switch r.URL.Path { // an export asks these first
 		case result.LineagePath:
-		case result.CutoffPath, result.FlagsPath:
+		case result.CutoffPath, result.FlagsPath, result.ShardsPath:
 			handler = httputil.NewSingleHostReverseProxy(target)
 		default:
 			first.Do(func() { handler = proxy })

@@ -203,6 +203,12 @@ func TestAScopeHoldsForWritesAndReplacements(t *testing.T) {
 	r.requireReply(r.post(secret, "/api/v1/otlp/v1/metrics", "application/json", fmt.Appendf(nil,
 		`{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"kw","gauge":{"dataPoints":[{"timeUnixNano":%d,"asInt":1}]}}]}]}]}`, now*1e6)),
 		http.StatusOK, "may not write")
+	sdk := r.post(secret, "/api/v1/otlp/v1/metrics", "application/json", fmt.Appendf(nil, `{"resourceMetrics":[{"resource":{"attributes":[
+		{"key":"service.name","value":{"stringValue":"s"}},{"key":"os.type","value":{"stringValue":"linux"}}]},"scopeMetrics":[{"metrics":[{"name":"volts",
+		"gauge":{"dataPoints":[{"timeUnixNano":%d,"asInt":1,"attributes":[{"key":"region","value":{"stringValue":"north"}}]}]}}]}]}]}`, now*1e6))
+	if sdk.Text != "{}" {
+		t.Errorf("points in the scope, with a target_info outside it, get %s", sdk.Text)
+	}
 	requireSums(`[{"metric":{"region":"north"}`, `"13"]},{"metric":{"region":"south"}`, `"7"]}]`)
 }
 
@@ -241,4 +247,22 @@ func TestCommandsWorkInAScope(t *testing.T) {
 	r.must(os.WriteFile(file, []byte("__name__,region,timestamp,value\nlate,south,2026-02-01T00:00:00Z,1\n"), 0o600))
 	r.as(secret, "import", file).Exited(1, "may not write")
 	r.as(secret, "import", "--replace", "--new-series", file).Exited(1, "nothing was replaced")
+}
+
+func TestARegionsExportNeverPassesForTheWhole(t *testing.T) {
+	r, dir := up(t), t.TempDir()
+	r.fill("north", "south")
+	secret, night, plan := r.add("north", "read", "--match", north), filepath.Join(dir, "night"), filepath.Join(dir, "plan.json")
+	export := func(secret string, more ...string) e2e.Outcome {
+		return r.as(secret, append([]string{"export", "--match", "kw", "--day", "2026-01-02"}, more...)...)
+	}
+	table := []string{"--table", filepath.Join(dir, "table")}
+	export(r.admin, append(table, "--out", night, "--if-changed")...).Succeeded()
+	export(secret, "--out", night, "--if-changed").Exited(1, "a token that sees all series", "--overwrite")
+	export(secret, append(table, "--out", filepath.Join(dir, "other"))...).Exited(1, "made by another export")
+	r.as(secret, "verify", night, "--server", r.URL).Exited(1, "use the same token")
+
+	export(secret, "--plan", plan, "--parts", "2").Succeeded()
+	r.as(secret, "export", "--plan", plan, "--part", "0", "--out", filepath.Join(dir, "0")).Succeeded()
+	r.as(r.admin, "export", "--plan", plan, "--part", "1", "--out", filepath.Join(dir, "1")).Exited(1, "use the same token")
 }

@@ -44,6 +44,8 @@ const (
 type Decoder struct {
 	// Points counts the data points that have been read, refused ones too.
 	Points int
+	// GaveInfo says that the last call of Next gave target_info, which no sender has asked for.
+	GaveInfo bool
 
 	resources, scopes, metrics, points protofield.Scanner
 
@@ -73,7 +75,7 @@ func NewDecoder(message []byte) (*Decoder, error) {
 // Next returns samples of one series, which last until the next call.
 // The error is io.EOF at the end, or else a *gateway.Refusal, after which the caller goes on.
 func (d *Decoder) Next() (series.Key, *chunk.Samples, error) {
-	for d.given == len(d.point.samples) {
+	for d.GaveInfo = false; d.given == len(d.point.samples); {
 		switch {
 		case seek(&d.points, dataPoints):
 			if reason, err := d.readPoint(d.points.Bytes); err != nil {
@@ -156,7 +158,7 @@ var targetInfo = []byte("target_info")
 
 // nextInfo returns samples of the resource's target_info, once all its points have been read.
 func (d *Decoder) nextInfo() (series.Key, *chunk.Samples, error) {
-	d.metric = metric{sentName: targetInfo}
+	d.metric, d.GaveInfo = metric{sentName: targetInfo}, true
 	d.resource.takeInfo(&d.samples)
 	if err := d.labels.seal(&d.resource, &d.resource.described); err != nil {
 		return d.refuse(gateway.BadLabels, err)
