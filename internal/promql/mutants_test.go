@@ -14,6 +14,7 @@ func TestShortcutsCatchMutants(t *testing.T) {
 	const (
 		joins, subtotals = "TestRandomJoins", "TestSubtotalsChangeNoResult"
 		steady, rates    = "TestRangesThatKeepTheirSamplesForManySteps", "TestRatesAndSelectorsOfRegularSamples"
+		means            = "TestCalendarStepsAndMeansAgreeWithADirectCount"
 	)
 	// Each is a test, a file, and pairs of its text and what replaces it.
 	for name, m := range map[string][]string{
@@ -30,6 +31,12 @@ func TestShortcutsCatchMutants(t *testing.T) {
 		"a varying argument is steady":              {steady, "steady.go", "slices.ContainsFunc(w.Args, (*scalar).varies)", "slices.Contains(w.Args, nil)"},
 		"an even rate passes a reset":               {rates, "rate.go", "if v < previous {", "if v < previous-5 {"},
 		"an even rate reaches below zero":           {rates, "rate.go", "isCounter && oldest[i] < 2*change", "false"},
+		"a sample holds for ever":                   {means, "twa.go", "nexts[n]-at <= lookback &&", ""},
+		"a sample skips a step":                     {means, "twa.go", "next >= end+step ||", ""},
+		"a marker is no end":                        {means, "window.go", "&& w.Function != timeWeighted {\n\t\trun = withoutStale", "{\n\t\trun = withoutStale"},
+		"no earlier sample holds":                   {means, "bounds.go", "|| w.Function == timeWeighted", ""},
+		"a mean passes the range":                   {means, "twa.go", "min(last+1, w.Until)", "last+1"},
+		"all months have one length":                {means, "bounds.go", "g.Time(step+1) - 1", "g.Time(step) + g.Step - 1"},
 		"samples beyond the range count": {
 			"TestARangeThatNearlyReachesMidnightIsReadInWholeChunks", "timerange.go", "return run.Between(r.start, r.end)", "return run",
 		},
