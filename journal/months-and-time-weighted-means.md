@@ -34,7 +34,7 @@ The goal was at most 1.3 times the cost of `avg`. The figures are the CPU second
 
 The first two columns are of three turns on busy cores, and the last of five on six quiet ones. An earlier run of the last version gave 1.43 for the hours, with one turn of 1.81 s, as all its later timings rose by half. The loop was tuned on this data. On other data, 2,000 generated series for a year of minutes, months cost 1.05 times as much, and the days of one month 1.12 times. Exports with `--in-cluster` run the same loop, and were not timed.
 
-I had guessed that the arithmetic of long steps would be the cost. It was the end of each step instead, which the first version handled outside its loop. What remains is about 3 ns a sample, out of the 14 that the whole cluster spends on an hourly `avg`. The limit is the sum's chain of dependent additions, at four cycles a sample, or about 1.5 ns. Reading and decoding two replicas, which `avg` shares, is the larger part.
+I had guessed that the arithmetic of long steps would be the cost. It was the end of each step instead, which the first version handled outside its loop. What remains is about 2.5 ns a sample, beside the 15 that the whole cluster spends on an hourly `avg`. The limit is the sum's chain of dependent additions, at four cycles a sample, or about 1.5 ns. Reading and decoding two replicas, which `avg` shares, is the larger part.
 
 That generated year, of a billion samples with a look-back of 31 days, ran under caps of 64 MiB. No node's cgroup passed 19 MB, and with a leaf killed midway the trailer was still that of `reference`.
 

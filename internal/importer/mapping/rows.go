@@ -186,8 +186,25 @@ func (m *mapper) instant(t cell.Time) (instant int64, repeated bool, err error) 
 	return instant, repeated, err
 }
 
+// firstInstant is instant for a date. Where the clocks skip midnight, the day begins when they do so.
+func (m *mapper) firstInstant(day cell.Time) (instant int64, repeated bool, err error) {
+	instant, repeated, err = m.instant(day)
+	if err == nil || sinceMidnight(day.Written()) != 0 {
+		return instant, repeated, err
+	}
+	day.Millis--
+	if before, _, beforeErr := m.instant(day); beforeErr == nil {
+		return before + 1, false, nil
+	}
+	return 0, false, err
+}
+
 func (m *mapper) setTime(s *Sample, t cell.Time) (err error) {
-	s.Time, s.Repeated, err = m.instant(t)
+	if isDate := !m.times.hasTimeOfDay && m.times.clock == nil && m.slots == nil; isDate {
+		s.Time, s.Repeated, err = m.firstInstant(t)
+	} else {
+		s.Time, s.Repeated, err = m.instant(t)
+	}
 	s.Offset = int16((t.Written() - s.Time) / minuteMillis)
 	return err
 }

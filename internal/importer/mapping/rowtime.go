@@ -236,10 +236,10 @@ func (o Options) clockOfPeriod(n int) cell.Time {
 // the clocks change has more periods or fewer.
 func (m *mapper) startOfPeriod(day cell.Time, n int) (cell.Time, error) {
 	day = m.times.inNamedZone(day)
-	midnight, _, err := m.instant(day)
+	midnight, _, err := m.firstInstant(day)
 	offset := day.Written() - midnight
 	day.Millis += cell.DayMillis
-	next, _, nextErr := m.instant(day)
+	next, _, nextErr := m.firstInstant(day)
 	start := midnight + int64(n-1)*m.Period.Milliseconds()
 	if err == nil && nextErr == nil && start >= next {
 		err = fmt.Errorf("the day has no period %d; if the clocks go back on it, "+
