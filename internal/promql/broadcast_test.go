@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	prometheus "github.com/prometheus/prometheus/promql"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/e2e"
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -176,6 +178,25 @@ func TestTheSeriesOfAJoinWithATableStayInTheTree(t *testing.T) {
 		if err != nil || len(result) == 0 || tree.atRoot > 400 {
 			t.Errorf("%s: the root received %d records for %d series: %v", query, tree.atRoot, len(result), err)
 		}
+	}
+}
+
+func TestTheManualsJoinCountsAMeterThatMovesOnce(t *testing.T) {
+	t.Parallel()
+	kw, before, after := seriesOf("__name__", "kw", "meter", "1"), seriesOf("__name__", "asset", "meter", "1", "transformer", "a"),
+		seriesOf("__name__", "asset", "meter", "1", "transformer", "b")
+	for at := range int64(4) {
+		kw.Append((1000+at)*minute, 7)
+	}
+	before.Append(minute, 1)
+	after.Append(1002*minute, 1)
+	snippets := e2e.Snippets(t, "docs/promql.md", "promql")
+	recipe := snippets[slices.IndexFunc(snippets, func(s e2e.Snippet) bool { return strings.Contains(s.Text, "group_left") })]
+	tree := newTree([]stored{kw, before, after}, 2)
+	got, _, err := tree.query(stream.Query{PromQL: recipe.Text, Step: minute, Request: stream.Request{Start: 1000 * minute, End: 1003 * minute}})
+	const want = `{transformer="a"} => 7 @[60000000] 7 @[60060000] {transformer="b"} => 7 @[60120000] 7 @[60180000]`
+	if strings.Join(strings.Fields(got.String()), " ") != want || tree.tablesSent == 0 {
+		t.Errorf("after %d tables were sent, it gives %v: %v", tree.tablesSent, got, err)
 	}
 }
 

@@ -21,6 +21,8 @@
 //  2. A fold sends a cell only when every input is past it.
 //  3. A stream that is opened at a cursor computes the steps after it afresh.
 //
+// A join with a small table is a part of the stage too (broadcast.go). Other joins merge their sides on the root (join.go).
+//
 // Sums are exact until the root rounds them, so a result does not depend on the shape of
-// the tree or on faults. Prometheus supplies the parser, and most functions.
+// the tree or on faults (package aggregate). Prometheus supplies the parser, and most functions.
 package promql
