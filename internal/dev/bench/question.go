@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/url"
 	"slices"
 	"strconv"
@@ -28,7 +29,7 @@ type question struct {
 	start, end, step int64
 	// devices bounds those whose series it can select, which spares the reference a search of all.
 	devices deviceRange
-	// isUncached asks a peer not to use its cache of results.
+	// isUncached keeps the answer from a cache: a peer's by a parameter, and Sluice's by a comment that no other query has.
 	isUncached bool
 	// nonce, unless it is zero, gives each selector a matcher that all series pass. No cache knows such a question.
 	nonce uint64
@@ -52,7 +53,7 @@ func (q *question) target() string {
 		text = url.QueryEscape(strings.ReplaceAll(q.text, "{", fmt.Sprintf(`{nonce!="%d",`, q.nonce)))
 	}
 	if q.isUncached {
-		text += "&nocache=1"
+		text += url.QueryEscape(fmt.Sprint(" #", rand.Uint64())) + "&nocache=1"
 	}
 	switch {
 	case q.content == stream.Keys:
