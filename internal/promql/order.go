@@ -16,7 +16,12 @@ type Order struct {
 	descending bool
 	byLabels   bool
 	labels     []string
+	isNumbered bool
 }
+
+// IsPartOfResult reports whether each series has a second point, by which it is listed. A range query would not give
+// that. It accepts nil.
+func (o *Order) IsPartOfResult() bool { return o != nil && o.isNumbered }
 
 // An Element is a series of an instant vector, as an Order sees it.
 type Element struct {

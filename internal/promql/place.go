@@ -217,5 +217,5 @@ func (c *compiler) instantVector(expr parser.Expr, g grid) (vector, *Order) {
 	if c.parts = rankedParts(expr); c.parts == nil {
 		return c.vector(expr, g), nil
 	}
-	return c.vector(expr, g).numbered(c.parts), new(Order)
+	return c.vector(expr, g).numbered(c.parts), &Order{isNumbered: true}
 }

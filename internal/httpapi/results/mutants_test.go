@@ -24,7 +24,7 @@ func TestModelCatchesMutants(t *testing.T) {
 		"earlier steps count as known":      {"cache.go", "e.first <= first &&", ""},
 		"computed steps come first":         {"result.go", "record.Key()) <= 0", "record.Key()) < 0"},
 		"today's steps are replayed":        {"replay.go", "&& s.MaxTime <= r.wanted.last", ""},
-		"every range may slide":             {"question.go", "&& !knowsItsRange.MatchString(q.req.PromQL)", ""},
+		"every range may slide":             {"question.go", "|| knowsItsRange.MatchString(q.req.PromQL)", ""},
 		"steps need not line up":            {"question.go", "s.first % req.Step", "0"},
 		"the look-back does not count":      {"question.go", "req.Lookback", "0"},
 	} {
@@ -41,6 +41,7 @@ func TestModelCatchesMutants(t *testing.T) {
 
 func TestSharingCatchesMutants(t *testing.T) {
 	const recent, viewers = "TestModelOfRecentSteps", "TestViewersShareComputationsThatBeginAfterTheyAsk"
+	const instants = "TestInstantsOfNeighbouringSecondsAreComputedTogether"
 	// Each is a test, a file, and pairs of its text and what replaces it.
 	for name, m := range map[string][]string{
 		"recent steps are never stale": {recent, "recent.go", "now != known.input", "now.cutoff != known.input.cutoff"},
@@ -50,8 +51,12 @@ func TestSharingCatchesMutants(t *testing.T) {
 		"results are shared across scopes":     {viewers, "share.go", "who.Scope.String()", `""`},
 		"a query joins a batch that has begun": {viewers, "share.go", "	default:\n", "	default:\n		b.next[id] = next\n",
 			"	b.mu.Unlock()\n	b.passTurn(id)", "	b.next[id] = nil\n	b.mu.Unlock()\n	b.passTurn(id)"},
-		"a batch takes its first member's time": {viewers, "share.go", " || q.req.Start >= next.latest.req.Start", ""},
-		"a batch loses its warnings":            {viewers, "share.go", "r.who.Plan.TakeNotesOf(r.plan)", ""},
+		"a batch takes its first member's time":  {viewers, "share.go", " || q.req.Start >= next.latest.req.Start", ""},
+		"an instant gets all steps of its batch": {instants, "share.go", "result.wanted = steps{req.Start, req.End}", ""},
+		"any instant is a step":                  {instants, "instants.go", " && !q.dependsOnItsRange()", ""},
+		"a ranked instant is a step":             {instants, "instants.go", " && !plan.Order.IsPartOfResult()", ""},
+		"an instant fails with its neighbour":    {instants, "share.go", "o.isRange && o.mayBeOfOtherSteps()", "false"},
+		"a batch loses its warnings":             {viewers, "share.go", "r.who.Plan.TakeNotesOf(r.plan)", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, m[1], m[2:]...)

@@ -70,9 +70,11 @@ func (q question) key(s steps) key {
 	}
 }
 
-// maySlide reports whether each step's value is the same in any range that has the step.
-func (q question) maySlide() bool {
-	return q.req.Step > 0 && q.who.Plan.Zone == nil && !knowsItsRange.MatchString(q.req.PromQL)
+func (q question) maySlide() bool { return q.req.Step > 0 && !q.dependsOnItsRange() }
+
+// dependsOnItsRange is false only if each step's value is the same in any range that has the step.
+func (q question) dependsOnItsRange() bool {
+	return q.who.Plan.Zone != nil || knowsItsRange.MatchString(q.req.PromQL)
 }
 
 // stepsBefore returns the steps of a range that may slide which read nothing from some time on.

@@ -41,7 +41,7 @@ func (r *replay) yieldWhile(isDue func(stream.Record) bool, yield func(stream.Re
 
 // trim returns the wanted steps of a piece, or nil if it has none.
 func (r *replay) trim(piece stream.Record) (stream.Record, error) {
-	if s := piece.Summary(); r.wanted.first <= s.MinTime && s.MaxTime <= r.wanted.last {
+	if s := piece.Summary(); piece.Kind() != stream.Piece || r.wanted.first <= s.MinTime && s.MaxTime <= r.wanted.last {
 		return piece, nil
 	}
 	points, err := piece.Samples(&r.decoder)

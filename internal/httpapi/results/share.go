@@ -14,6 +14,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -59,7 +60,9 @@ type queryID [sha256.Size]byte
 
 // A batch is some queries that wait together. Its fields are under Batcher.mu, and do not change once it is ready.
 type batch struct {
-	members int
+	members  int
+	timing   timing
+	earliest int64 // of the members' times
 	// latest is the last member's question, and values its context. The batch is computed in that one's name.
 	latest question
 	values context.Context
@@ -73,13 +76,15 @@ type batch struct {
 
 // An outcome is a batch's whole result, or its failure.
 type outcome struct {
-	records      []stream.Record
-	err          error
-	plan         *promql.Plan
-	overrides    stream.OverrideSet
-	id           ID
-	isRemembered bool
-	memory       *flow.Reservation
+	records       []stream.Record
+	err           error
+	plan          *promql.Plan
+	compiledNotes int  // that the plan had before it ran
+	isRange       bool // of which each member wants one step
+	overrides     stream.OverrideSet
+	id            ID
+	isRemembered  bool
+	memory        *flow.Reservation
 }
 
 var errTooLarge = errors.New("the result is too large to share")
@@ -97,8 +102,10 @@ func NewBatcher(cache *Cache, metrics prometheus.Registerer) *Batcher {
 // Open is Cache.Open. If isNow, req is an instant query whose client has left the time to the server.
 // It may then be answered as of a later time, which lies before the answer.
 func (b *Batcher) Open(ctx context.Context, req stream.Query, who query.Client, compile Compiler, isNow bool) (Source, error) {
-	q, id := question{req, who, compile}, idOf(ctx, req, who, isNow)
-	joined := b.join(ctx, id, q)
+	q := question{req, who, compile}
+	timing := q.timing(isNow)
+	id := idOf(ctx, req, who, timing)
+	joined := b.join(ctx, id, q, timing)
 	if joined == nil {
 		return b.computeAlone(ctx, id, q)
 	}
@@ -114,32 +121,36 @@ func (b *Batcher) Open(ctx context.Context, req stream.Query, who query.Client, 
 		return b.computeAlone(ctx, id, q)
 	}
 	o := joined.outcome
-	if o.err != nil && !errors.Is(o.err, errTooLarge) {
+	isUseless := errors.Is(o.err, errTooLarge) || o.isRange && o.mayBeOfOtherSteps()
+	if o.err != nil && !isUseless {
 		b.leave(joined)
 		return nil, o.err
 	}
-	memory, err := b.cache.ledger.Reserve(flow.Large, who.Overhead)
+	memory, err := b.cache.ledger.Reserve(flow.Large, codecBytes+who.Overhead)
 	result := &sharedResult{outcome: o, ctx: ctx, who: who, leave: sync.OnceFunc(func() { memory.Release(); b.leave(joined) })}
-	if o.err != nil || err != nil { // admission may find other memory
+	if isUseless || err != nil { // admission may find other memory
 		result.Close()
 		return b.cache.Open(ctx, req, who, compile)
+	}
+	if result.wanted = (steps{series.MinTime, series.MaxTime}); o.isRange {
+		result.wanted = steps{req.Start, req.End}
 	}
 	b.shared.Inc()
 	return result, nil
 }
 
 // idOf covers every field of req, so that a new one cannot be forgotten. Each token keeps to its own limits.
-func idOf(ctx context.Context, req stream.Query, who query.Client, isNow bool) (id queryID) {
-	if req.Selectors = nil; isNow { // the expression has them
+func idOf(ctx context.Context, req stream.Query, who query.Client, t timing) (id queryID) {
+	if req.Selectors = nil; t != sameTime { // the expression has them
 		req.Start, req.End = 0, 0
 	}
 	hash := sha256.New()
-	_, _ = fmt.Fprintf(hash, "%#v %t %q %q", req, isNow, token.NameOf(ctx), who.Scope.String()) // a hash cannot fail
+	_, _ = fmt.Fprintf(hash, "%#v %d %q %q", req, t, token.NameOf(ctx), who.Scope.String()) // a hash cannot fail
 	return queryID(hash.Sum(id[:0]))
 }
 
 // join returns the batch that a query waits in, or nil if it has the turn at once.
-func (b *Batcher) join(ctx context.Context, id queryID, q question) *batch {
+func (b *Batcher) join(ctx context.Context, id queryID, q question, t timing) *batch {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	next, isComputed := b.next[id]
@@ -148,12 +159,13 @@ func (b *Batcher) join(ctx context.Context, id queryID, q question) *batch {
 		return nil
 	}
 	if next == nil {
-		next = &batch{ready: make(chan struct{})}
+		next = &batch{timing: t, earliest: q.req.Start, ready: make(chan struct{})}
 		b.next[id] = next
 	}
 	if next.members++; next.values == nil || q.req.Start >= next.latest.req.Start {
 		next.latest, next.values = q, ctx
 	}
+	next.earliest = min(next.earliest, q.req.Start)
 	return next
 }
 
@@ -202,7 +214,12 @@ func (b *Batcher) computeAlone(ctx context.Context, id queryID, q question) (Sou
 // computeTogether runs until the result is whole, or the last member has left.
 func (b *Batcher) computeTogether(ctx context.Context, id queryID, together *batch) {
 	o := &outcome{memory: b.cache.ledger.Empty(flow.Large)}
-	o.err = fault.Contain(func() error { return o.compute(ctx, b.cache, together.latest) })
+	q := together.latest
+	if together.timing == nearSecond {
+		q.req = covering(q.req, together.earliest)
+		o.isRange = q.req.Step > 0
+	}
+	o.err = fault.Contain(func() error { return o.compute(ctx, b.cache, q) })
 	if o.err != nil {
 		o.records = nil
 	}
@@ -221,7 +238,7 @@ func (o *outcome) compute(ctx context.Context, cache *Cache, q question) (err er
 	if o.plan, err = q.compile(&q.req); err != nil {
 		return err
 	}
-	q.who.Plan, q.who.Overrides = o.plan, &o.overrides
+	q.who.Plan, q.who.Overrides, o.compiledNotes = o.plan, &o.overrides, len(o.plan.Notes())
 	result, err := cache.open(ctx, q)
 	if err != nil {
 		return err
@@ -246,13 +263,14 @@ func (o *outcome) compute(ctx context.Context, cache *Cache, q question) (err er
 // A sharedResult is one member's Source of an outcome.
 type sharedResult struct {
 	*outcome
-	ctx   context.Context
-	who   query.Client
-	leave func()
+	ctx    context.Context
+	who    query.Client
+	wanted steps
+	leave  func()
 }
 
 func (r *sharedResult) ID() (ID, bool) {
-	return r.id, r.isRemembered && len(r.overrides.All().Shards) == 0
+	return r.id, r.isRemembered && !r.isRange && len(r.overrides.All().Shards) == 0
 }
 func (r *sharedResult) Context() context.Context { return r.ctx }
 func (r *sharedResult) Sending()                 {}
@@ -260,12 +278,13 @@ func (r *sharedResult) Close()                   { r.leave() }
 
 func (r *sharedResult) Records() iter.Seq2[stream.Record, error] {
 	return func(yield func(stream.Record, error) bool) {
-		r.who.Plan.TakeNotesOf(r.plan)
-		r.who.Overrides.Add(r.overrides.All())
-		for _, record := range r.records {
-			if !yield(record, nil) {
-				return
-			}
+		if r.isRange { // whose only notes are from its compiler, and may concern ranges
+			r.who.Plan.NoteSparse(r.plan.SparseInterval())
+		} else {
+			r.who.Plan.TakeNotesOf(r.plan)
 		}
+		r.who.Overrides.Add(r.overrides.All())
+		all := replay{entry: &entry{records: r.records}, wanted: r.wanted}
+		all.yieldWhile(func(stream.Record) bool { return true }, yield)
 	}
 }

@@ -134,7 +134,7 @@ func TestQueriesThatDifferAreNotShared(t *testing.T) {
 		{}, {PromQL: "a"}, {Step: 1}, {Lookback: 1}, {Zone: "UTC"}, {IsRetried: true}, {Request: stream.Request{Start: 1}},
 		{Request: stream.Request{End: 1}}, {Request: stream.Request{Shards: []int{}}}, {Request: stream.Request{AllowUnconfirmed: true}},
 	} {
-		id := idOf(t.Context(), req, query.Client{}, false)
+		id := idOf(t.Context(), req, query.Client{}, sameTime)
 		if seen[id] {
 			t.Errorf("WRONG ANSWER: %+v is taken for another query", req)
 		}
