@@ -320,6 +320,8 @@ var mutations = map[string]mutation{
 		here, "TestAFrozenNodeCostsOtherShardsQueriesLittle", "held up"},
 	"a round waits for a silent replica": {"query/prune/ask.go", "if len(likely) < max(", "if pending < max(",
 		here, "TestARoundDoesNotWaitForAReplicaBehindACutLink", "held up"},
+	"a round waits for no client": {pruner, "expected > 1 &&", "expected < 0 &&",
+		here, "TestClientsThatAskAgainAndAgainComeToShareEachRound", "rounds"},
 	"a common label is always asked for": {"query/prune/selectivity.go", "e.share <= maxShare", "true",
 		here, "TestALabelThatIsOnMostShardsIsSeldomAskedFor", "rounds"},
 	"starts are not paced": {"query/admission/queue.go", "if !slots.TryAcquire(part) {", "if true { return func() {}, nil } else {",

@@ -116,6 +116,28 @@ func TestWaitingQueriesShareARound(t *testing.T) {
 	})
 }
 
+func TestClientsThatAskAgainAndAgainComeToShareEachRound(t *testing.T) {
+	s := wide(8, 2, 1)
+	s.latency = 5 * time.Millisecond
+	scenario(t, "", s, func(t *testing.T, c *cluster) {
+		const count, queries = 16, 20
+		var clients sync.WaitGroup
+		for n := range count {
+			clients.Go(func() {
+				for range queries {
+					time.Sleep(time.Duration(n) * time.Millisecond)
+					c.mustRead(numbered(n), nil)
+				}
+			})
+		}
+		clients.Wait()
+		rounds := c.matchCalls.Load() / (2 * manyShards)
+		if rounds > 2*queries {
+			t.Errorf("%d queries of each client took %d rounds", queries, rounds)
+		}
+	})
+}
+
 func TestALabelThatIsOnMostShardsIsSeldomAskedFor(t *testing.T) {
 	scenario(t, "", wide(8, 2, 1), func(t *testing.T, c *cluster) {
 		odd := everything()

@@ -5,7 +5,7 @@
 // from Bloom filters of their labels (package labelfilter). The round goes down the tree, and only the matches come up:
 //
 //	root      terms of q0 and q1 ↓        ↑ shard 3: q1; shard 9: unknown
-//	leaf      the same, for 2 shards ↓    ↑ shard 3: q1
+//	mid       the same, for 20 shards ↓   ↑ shard 3: q1
 //	replicas  of shard 3                  ↑ "q1" and "none", each with its Standing
 //
 // Here q0 reads shard 9, and q1 reads shards 3 and 9. No server keeps a copy of a filter, so nothing can be stale.

@@ -21,6 +21,8 @@ import (
 const (
 	// A busy root begins a round every minPeriod at most, which takes about 1% of a core on each storage node.
 	minPeriod = 10 * time.Millisecond
+	// After a round, it waits for further queries for up to maxPause times as long as that round took.
+	maxPause = 2
 	// A round has up to maxTermsBytes of terms. A query that would take over one part in queryShare of a round is not pruned.
 	maxTermsBytes, queryShare = 64 << 10, 8
 	// With sites, a round adds a trip to another site, which takes longer than reading all shards. So a root
@@ -49,6 +51,8 @@ type Pruner struct {
 	selectivity selectivity
 	unpruned    *rate.Limiter
 
+	joined chan struct{} // is signalled by each query
+
 	mu        sync.Mutex
 	gathering *round // has not begun; nil if no query waits for one
 	isPacing  bool
@@ -57,6 +61,7 @@ type Pruner struct {
 // A round asks every shard about the queries that came before it began.
 type round struct {
 	request wire.MatchRequest
+	queries int
 	done    chan struct{}
 	// These are set when it is done. shards is the count by which findings numbers them.
 	shards   int
@@ -65,7 +70,7 @@ type round struct {
 
 // New returns a pruner, which answers other servers on cfg.Network.
 func New(cfg Config) *Pruner {
-	p := &Pruner{cfg: cfg, unpruned: rate.NewLimiter(unprunedRate, unprunedBurst)}
+	p := &Pruner{cfg: cfg, joined: make(chan struct{}, 1), unpruned: rate.NewLimiter(unprunedRate, unprunedBurst)}
 	wire.HandleCBOR(cfg.Network, subtreeMethod, p.answer)
 	return p
 }
@@ -131,6 +136,8 @@ func (p *Pruner) join(terms selector.Terms, selectors int) (_ *round, first int)
 	}
 	p.gathering, first = r, r.request.Selectors
 	r.request.Selectors, r.request.Terms = first+selectors, append(r.request.Terms, terms...)
+	r.queries++
+	flow.Signal(p.joined)
 	if !p.isPacing {
 		p.isPacing = true
 		go p.pace()
@@ -141,13 +148,19 @@ func (p *Pruner) join(terms selector.Terms, selectors int) (_ *round, first int)
 // pace begins one round after the other, for as long as queries wait. A round that is late does not hold up the next.
 func (p *Pruner) pace() {
 	for r := p.take(); r != nil; r = p.take() {
-		began := time.Now()
+		began, t := time.Now(), p.cfg.Topology.Snapshot()
 		go p.run(r)
 		select {
 		case <-r.done:
-		case <-time.After(p.stragglers.patience(p.cfg.Topology.Snapshot().Height() - 1)):
+		case <-time.After(p.stragglers.patience(t.Height() - 1)):
 		}
-		if p.isAwaited() {
+		// A round costs the same however few queries it has, and where nodes share cores, it is slow because of that cost.
+		// So the next one waits a while for as many queries as are about. With sites, it is slow because of the distance.
+		took, expected := time.Since(began), r.queries+p.waiting()
+		if expected > 1 && len(t.Sites) == 0 {
+			p.awaitQueries(expected-expected/8, took*maxPause)
+		}
+		if p.waiting() > 0 {
 			time.Sleep(minPeriod - time.Since(began))
 		}
 	}
@@ -162,10 +175,24 @@ func (p *Pruner) take() (r *round) {
 	return r
 }
 
-func (p *Pruner) isAwaited() bool {
+// waiting counts the queries of the next round.
+func (p *Pruner) waiting() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.gathering != nil
+	if p.gathering == nil {
+		return 0
+	}
+	return p.gathering.queries
+}
+
+func (p *Pruner) awaitQueries(count int, limit time.Duration) {
+	for timeout := time.After(limit); p.waiting() < count; {
+		select {
+		case <-p.joined:
+		case <-timeout:
+			return
+		}
+	}
 }
 
 func (p *Pruner) run(r *round) {

@@ -18,6 +18,9 @@ import (
 // subtreeMethod has a query server do a tier's part of a round: subtreeRequest → findings.
 const subtreeMethod = "query.canmatch"
 
+// A server asks the replicas of up to directShards itself. Waking a leaf costs more than the few calls that it would make.
+const directShards = 32
+
 // childBytes covers the goroutines for one child, and shardBytes what a round holds for a shard beside its matches.
 const childBytes, shardBytes = 16 << 10, 256
 
@@ -97,6 +100,9 @@ func (p *Pruner) answer(ctx context.Context, parent *topology.Node, req subtreeR
 
 // search asks all children at once. It fails only for want of memory.
 func (p *Pruner) search(ctx context.Context, t *topology.Topology, req subtreeRequest) (findings, error) {
+	if len(req.Shards) <= directShards {
+		req.Tier = 1
+	}
 	children := slices.Collect(p.cfg.Children(t, req.Tier, req.Shards))
 	need := len(children)*(childBytes+maxAsked*len(req.Match.Terms)) + len(req.Shards)*(shardBytes+req.Match.Selectors/4)
 	memory, err := p.cfg.Ledger.Reserve(flow.Calls, int64(need))

@@ -38,7 +38,7 @@ const (
 	// updateWait is how long after its start a question waits for an update. That covers the usual few new series.
 	updateWait = 20 * time.Millisecond
 	// A memtable's filter is sized for freshLabels new labels in each series, and for minFreshSeries at least.
-	freshLabels, minFreshSeries = 3, 256
+	freshLabels, minFreshSeries = 4, 256
 )
 
 // The reasons for which a store cannot tell.
