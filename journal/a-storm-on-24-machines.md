@@ -49,3 +49,10 @@ Every trailer was right. The last night ran in the second site, and the others i
    Nearly all late shards had a replica on one machine. That had under one core idle throughout, and more than four went to work outside Sluice, where its neighbour spent about one. With a site dead every shard is a pair, so nothing can be routed around such a machine. We do not know what it was doing.
 3. **The site's return** cost no request an error. The longest wait was 4.3 s, while senders were still catching up, and 3.4 s after that.
 4. **The blackout lost nothing** of the night's series in the four whole minutes of writes before it. The first site stayed dead. A machine took 27 to 47 s to cut its power and start its 135 nodes again, and the first unconfirmed read had ended 10 s after the last. The override took 95 s.
+
+## The second run
+
+1. Does the map now come up with placers of 192 MiB, and does any node crash as it starts?
+2. What do fewer, larger tasks gain, and what do small queries gain by asking few shards? Do those grow with the roots that are asked?
+3. Was the long pause at the site's loss that one machine's?
+4. What do [notaries](notaries.md) cost where each machine has a disk of its own, and how soon do 800 shards serve with them after a blackout?
