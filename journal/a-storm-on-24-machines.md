@@ -56,3 +56,39 @@ Every trailer was right. The last night ran in the second site, and the others i
 2. What do fewer, larger tasks gain, and what do small queries gain by asking few shards? Do those grow with the roots that are asked?
 3. Was the long pause at the site's loss that one machine's?
 4. What do [notaries](notaries.md) cost where each machine has a disk of its own, and how soon do 800 shards serve with them after a blackout?
+
+The code is commit a421dc6b, on a new fleet of the same shape, for 22 minutes and 82 core-hours. All placers have 192 MiB. Again every trailer was right.
+
+| Night, with `--step 1m` unless raw | First, beside the scrub | Cold | Warm | Raw, warm | `--parallel 16` | Beside writes | The same, in the second site | The lead site loses power after 3 s | With that site dead |
+|---|---|---|---|---|---|---|---|---|---|
+| **Seconds** | 17.2 | 14.5 | 10.3 | 10.2 | 9.6 | **13.2** | 34.2 | 26.6 | **20.8** |
+| The first run's nearest case | 49.2 | 47.4 | | 17.9 | | 21.3 | | 50.9 | |
+| Until the first series | 4.8 | 2.5 | 1.2 | 2.6 | 2.1 | 1.9 | 3.1 | 2.0 | 4.4 |
+| Storage, ns a sample | 73 | 53 | 26 | 25 | 31 | 72 | 215 | 138 | |
+| Workers | 40 | 24 | 22 | 21 | 24 | 44 | 92 | 72 | |
+| The tunnel and the kernel's threads | 57 | 59 | 37 | 37 | 36 | 72 | 198 | | |
+| The uploading machines' cores were idle, % | 36 | 24 | 40 | 45 | 32 | 22 | 23 | | |
+
+From the sixth column on, writes ran, and their CPU is in the figures. The cold night read 42 GB, so some excerpts were probably still being built.
+
+**The limit.** One site's 64 cores need 0.7 s at [the floors](the-roofline-of-the-night.md#the-floors) of 6.4 ns a sample, and 2.1 s more for 10.4 GB through the tunnel, at the 13 core-seconds a gigabyte of the earlier fleets. So the warm night is 3.7 times its limit of 2.8 s.
+Our timing of plain TCP is of no use here, since a third of it crossed the links between sites. What stands in the way is the same as before: 800 streams of 60 series each cost storage ten times its floor, and the cores are 40% idle while merges wait for one input.
+
+**Scaled to the target,** which has six times the samples and four times the cores, the night beside writes would take 20 s, and 31 s with a site dead. That is arithmetic, on nights that were warm.
+
+| | Without a night | Beside the one in the lead site |
+|---|---|---|
+| A write, from when it was due: median; slowest 1% | 0.52 to 0.59 s; 0.58 to 0.96 | 0.55 to 0.62 s; 1.3 to 1.6 |
+| One device's hour in the second site: median; slowest | 44 ms; 65 | 61 ms; 324 |
+| The same in the third | 82 ms; 120 | 108 ms; 331 |
+
+So the night is still noticed, by 1.3 to 2.4 times in the slowest writes, and by up to 5 times in the slowest of about 40 small queries.
+
+1. **All 2,745 storage nodes were ready 59 s after the start,** and none crashed in about 10,000 starts.
+2. **Small queries grow with the roots.** One root answered 400 a second to 64 clients, and 630 to 256. Four roots answered 2,320. But the very first 8 s after the start gave 16 a second, with waits of up to 7 s.
+3. **The pause was mostly that machine's.** Half of the shards had a leader after 1.0 s, 99% after 2.4, and all after 3.1. The longest wait of a write at one root was 4.3 s, where 0.7 is usual, and no request failed there. The root peaked at 1.3 GB.
+   **The site's return was worse than its loss:** waits of up to 10.6 s, and 503s for ten seconds. All that we read named shard 0, [whose replicas are the map's first placers](bugs/a-returning-site-stalls-the-placers-shard.md).
+4. **Notaries cost these writes little:** medians of 0.54 to 0.66 s, and 0.65 to 1.15 for the slowest 1%. A write to 800 shards mostly waits for its slot. After a blackout with the first site dead, **all shards served again without an operator, and nothing was lost** of the five whole minutes that we checked.
+   But that took 150 s from the cut, of which the nodes' start was 26 to 53 s, and the rest a queue for the map. A restart of all three sites took as long. They stay off by default, since small clusters pay more.
+
+We cannot explain the night in the second site. It read 38 GB in 3 million reads, sent twice the bytes, and one of its eight machines uploaded nothing.

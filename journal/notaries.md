@@ -48,7 +48,7 @@ Nine machines as addresses in three network namespaces, with round trips of 10, 
 | The notary syncs beside the replica's own disk (unsafe as it was built) | 24.0, 26.2 | 26.9, and a run that the host stalled | 53, 49 | 62 |
 
 The bar for turning notaries on by default was a fifth. The quickest runs of the chosen design are 24% apart for a lone write, and 40% under load, so **they are off unless `--notaries` is given.**
-I had expected a tenth, from two syncs of 0.8 ms. But a notary's sync waits behind those of the logs on its disk, and the second request of a batch waits for two. Machines with a disk each should do better, and so should a large cluster, whose writes mostly wait for their slot. Neither was measured.
+I had expected a tenth, from two syncs of 0.8 ms. But a notary's sync waits behind those of the logs on its disk, and the second request of a batch waits for two. Machines with a disk each should do better, and so should a large cluster, whose writes mostly wait for their slot. [A later run on 24 machines](a-storm-on-24-machines.md#the-second-run) had both, and its writes were about a tenth slower.
 
 ## What is left
 

@@ -8,6 +8,6 @@
 
 **Cause.** Every node asks the first placer after a start, and each link beyond a node's share is paid for from its memory for calls. 1,248 waiting requests had taken all of that. The placer could then neither dial other nodes nor accept a link from its fellows, so the round for which all were waiting never ended.
 
-**Fix.** Links that others dial take at most a third of that memory. Those of placers, roots and the node's fellow replicas are always accepted.
+**Fix.** Links that others dial take at most a third of that memory. Those of placers, roots and the node's fellow replicas are always accepted. On a second fleet, all nodes were ready after 59 s. [The map is still slow](a-returning-site-stalls-the-placers-shard.md) at that size.
 
 **Test.** `TestACrowdOfCallersLeavesRoomForTheNodesOwnWork` in `internal/link/transport`.
