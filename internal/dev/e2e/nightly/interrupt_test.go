@@ -3,6 +3,10 @@ package nightly_test
 import (
 	"encoding/json"
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +16,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 )
 
@@ -71,15 +76,27 @@ func TestAStalledOrTerminatedExportKeepsWhatCame(t *testing.T) {
 // leaveUnpublished runs an export whose final name is taken meanwhile, so that it fails with all its parts finished.
 func leaveUnpublished(t *testing.T, c *e2e.Cluster, job []string) (out string) {
 	out = filepath.Join(t.TempDir(), "night")
-	cmd := e2e.Command(t, slices.Concat([]string{"export", "--server", c.URL, "--out", out}, job)...)
-	c.Pause("root-0")
+	target, err := url.Parse(c.URL)
+	must(t, err)
+	root, taken := httputil.NewSingleHostReverseProxy(target), make(chan struct{})
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != result.ShardsPath { // the checkpoint needs that answer, for the export's scope
+			select {
+			case <-taken:
+			case <-t.Context().Done():
+			}
+		}
+		root.ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	cmd := e2e.Command(t, slices.Concat([]string{"export", "--server", proxy.URL, "--out", out}, job)...)
 	must(t, cmd.Start())
 	e2e.Eventually(t, func() error {
 		_, err := os.Stat(filepath.Join(out+".partial", "_checkpoint.json"))
 		return err
 	})
 	must(t, os.WriteFile(out, nil, 0o666))
-	c.Resume("root-0")
+	close(taken)
 	if cmd.Wait() == nil {
 		t.Fatal("the export replaced a file by a folder")
 	}
@@ -97,7 +114,7 @@ func TestAResumedNightHasTheReadingsThatCameLate(t *testing.T) {
 	t.Parallel()
 	c := up(t)
 	c.Save(sample("a", midnight).With(sample("b", midnight)))
-	night := []string{"--match", "*", "--day", "2027-01-03", "--step", "1m", "--lookback", "5m"} // or it would first ask the paused root
+	night := []string{"--match", "*", "--day", "2027-01-03", "--step", "1m", "--lookback", "5m"} // or it would first ask the root, and be held
 	out := leaveUnpublished(t, c, night)
 	c.Save(sample("a", midnight+day/2))
 	want := c.Sluice("export", append(night, "--format", "none")...).Succeeded().LastLine()
