@@ -159,9 +159,9 @@ func TestQueriesThatWaitForASlowArchiveLeaveTheirPlacesAndMemory(t *testing.T) {
 	r.intercept(trickle)
 	var readers sync.WaitGroup
 	var ended, refused atomic.Int64
-	for range crowd {
+	for i := range int64(crowd) { // identical ones would be computed once
 		readers.Go(func() {
-			if strings.Contains(ask(first+oneDay/2).Text, "are waiting for the archive") {
+			if strings.Contains(ask(first+oneDay/2+i*1000).Text, "are waiting for the archive") {
 				refused.Add(1)
 			}
 			ended.Add(1)
