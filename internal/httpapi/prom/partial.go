@@ -27,6 +27,8 @@ import (
 type coverage struct {
 	allowsPartial        bool
 	missing, unconfirmed []int
+	// shardCount says what their numbers mean. A root that restarts while the map is away may not know of a growth yet.
+	shardCount int
 }
 
 // read takes allow_partial, allow_unconfirmed and shard_wait from a form.
@@ -49,6 +51,7 @@ func (s *server) withoutMissing(ctx context.Context, c *coverage, out *respond.C
 		return run(req)
 	}
 	t := s.topology.Snapshot()
+	c.shardCount = t.Shards
 	for req.ShardCount = t.Shards; ; c.unconfirmed = nil {
 		err := run(req)
 		if !fault.Is(err, fault.ShardUnavailable) || out.HasBegun() {
@@ -110,10 +113,10 @@ func (c *coverage) report(w http.ResponseWriter, hasBegun bool) (warnings []stri
 		}
 		w.Header().Set(header, strings.Join(numbers, ","))
 		w.Header().Set("Cache-Control", "no-store")
-		warnings = append(warnings, fmt.Sprintf(warning, strings.Join(numbers, ", ")))
+		warnings = append(warnings, fmt.Sprintf(warning, strings.Join(numbers, ", "), c.shardCount))
 	}
-	name(result.MissingShardsHeader, c.missing, "the answer is partial: it lacks the shards %s, which have no quorum")
-	name(result.UnconfirmedShardsHeader, c.unconfirmed, "the shards %s have no quorum, so their part of the answer is unconfirmed: "+
+	name(result.MissingShardsHeader, c.missing, "the answer is partial: it lacks the shards %s (of %d), which have no quorum")
+	name(result.UnconfirmedShardsHeader, c.unconfirmed, "the shards %s (of %d) have no quorum, so their part of the answer is unconfirmed: "+
 		"it may lack later writes, and show samples that were since deleted or replaced")
 	return warnings
 }

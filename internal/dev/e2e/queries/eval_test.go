@@ -103,7 +103,7 @@ func TestEvalNeedsConsentToAnswerWithoutAShard(t *testing.T) {
 		t.Errorf("a failed query prints %.100s", out.Stdout)
 	}
 	for _, format := range []string{"table", "csv", "json"} {
-		eval(string(token), "count("+all+")", "--allow-partial", "--format", format).Exited(3, "lacks the shards 1")
+		eval(string(token), "count("+all+")", "--allow-partial", "--format", format).Exited(3, "lacks the shards 1 (of 2)")
 		if got := eval(string(token), all, "--allow-partial", "--format", format).Exited(3, "lacks the shards 1").Stdout; len(got) < 1<<20 {
 			t.Errorf("half of the series are only %d bytes of %s", len(got), format)
 		}
