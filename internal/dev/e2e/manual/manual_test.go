@@ -288,10 +288,9 @@ func TestImportingATableAndAnExport(t *testing.T) {
 // The README's question is asked at a fixed time, and answered here from the generator's raw samples.
 func TestTheREADMEsFirstAnswer(t *testing.T) {
 	t.Parallel()
-	e2e.Tool(t, "curl")
 	e2e.Tool(t, "jq")
 	c, noon := e2e.New(t), utc(26, 12, 0)
-	adapt := strings.NewReplacer("go install", "#", "/tmp/sluice", c.Dir, "curl ", fmt.Sprintf("curl -d time=%d ", noon/1000))
+	adapt := strings.NewReplacer("go install", "#", "/tmp/sluice", c.Dir, "sluice eval ", fmt.Sprintf("sluice eval --time %d ", noon/1000))
 	out := e2e.Shell(t, t.TempDir(), adapt.Replace(e2e.Recipe(t, "README.md", "topk(")), "no_proxy=*").Succeeded().Stdout
 	c.URL = c.State().URL
 	r := newReader(t, c)
@@ -306,9 +305,9 @@ func TestTheREADMEsFirstAnswer(t *testing.T) {
 	feeders := slices.SortedFunc(maps.Keys(loads), func(a, b string) int { return cmp.Compare(loads[b], loads[a]) })
 	lines := strings.Split(strings.TrimSpace(out), "\n")
 	for i, line := range lines[max(0, len(lines)-3):] {
-		var feeder string
+		var at, feeder string
 		var load float64
-		if _, err := fmt.Sscanf(line, "%s %f kW", &feeder, &load); err != nil || feeder != feeders[i] || math.Abs(load-loads[feeder]) > 1e-6 {
+		if _, err := fmt.Sscanf(line, "%s %f {feeder=%q}", &at, &load, &feeder); err != nil || feeder != feeders[i] || math.Abs(load-loads[feeder]) > 1e-6 {
 			t.Errorf("line %d is %q, want %s with %v", i+1, line, feeders[i], loads[feeders[i]])
 		}
 	}
