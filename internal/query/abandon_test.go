@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"runtime"
 	"testing"
@@ -46,4 +47,19 @@ func TestASweepThatNobodyAnswersHoldsLittleMemory(t *testing.T) {
 			t.Errorf("one sweep of %d nodes has %d goroutines at once, and %d MiB that nothing has reserved", len(topo.Nodes), most, held>>20)
 		}
 	})
+}
+
+func TestAWorkerIsWatchedOnlyBesideItsTasksOwnRoot(t *testing.T) {
+	topo := topology.New(topology.Shape{Shards: 1, Tiers: []int{1, 2}, Workers: 1})
+	for i, node := range topo.Nodes {
+		node.Address = fmt.Sprintf("machine-%d:9000", i)
+	}
+	worker, roots := topo.Workers()[0], topo.Tier(topo.Height())
+	roots[0].Address = worker.Host() + ":9001"
+	if isSweptByRoot(topo, worker, roots[0]) || isSweptByRoot(topo, worker, nil) {
+		t.Error("a worker is not watched, although no root on another machine would end its streams")
+	}
+	if !isSweptByRoot(topo, worker, roots[1]) {
+		t.Error("a worker is watched for the sake of a root that its task does not use")
+	}
 }

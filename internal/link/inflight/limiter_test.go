@@ -241,3 +241,17 @@ func requireEmpty(t *testing.T, l *Limiter) {
 			l.flying, len(l.line), len(l.machines), len(l.leases))
 	}
 }
+
+func TestFramesStaySmallBesideTheBound(t *testing.T) {
+	for bound, want := range map[int]int{leastBound: frame, 2 << 20: 2 * frame, 64 << 20: 4 * frame} {
+		withLimiter(t, func(l *rig) {
+			l.bound.bytes = float64(bound)
+			var got flow.Grant
+			s := l.NewStream("a", func(g flow.Grant, _ bool) { got = g })
+			defer s.Close()
+			if s.Grant(flow.Grant{Bytes: 16 * frame, Frame: 4 * frame}); got.Frame != want {
+				t.Errorf("with a bound of %d, the grant is %+v, want frames of %d", bound, got, want)
+			}
+		})
+	}
+}
