@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/base/priority"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -25,7 +24,6 @@ type blockSource struct {
 
 	writer stream.BlockWriter
 	due    time.Time // of the digests that writer holds
-	slice  priority.Slice
 	batch  *flow.Buffer
 	record stream.Record
 	end    error // of the scan, once writer has given up what came before it
@@ -67,7 +65,7 @@ func (s *blockSource) Next() (stream.Record, error) {
 		if s.writer.IsFull() || !time.Now().Before(s.due) || s.scan.server.cfg.Ledger.IsCrowded() {
 			return s.drain(), nil
 		}
-		s.slice.Check()
+		s.scan.pump.Yield()
 	}
 }
 

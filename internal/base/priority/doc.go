@@ -8,8 +8,9 @@
 // is a trap, since every stop of the world waits for them.
 //
 // A storage node or a query server of the tree does both kinds of work. There the bulk work is cooperative: it yields
-// a few thousand times a second, and so goes to the back of both queues. A [Slice] times that. It begins to yield only
-// once its work has lasted longer than a small query does:
+// a few thousand times a second, and so goes to the back of both queues. If another thread has taken the core, it also
+// stays away for a millisecond. A [Slice] times that. It begins to yield only once
+// its work has lasted longer than a small query does:
 //
 //	var slice priority.Slice
 //	for record := range records {

@@ -10,6 +10,9 @@ const (
 	sliceTime = 250 * time.Microsecond
 	// After a long wait the slice is longer, so that the work gets on even where busy programs would take every turn.
 	waitPerWork, longestSlice = 20, 10 * time.Millisecond
+	// A yield that takes sharedAfter has let another thread run on the core. The kernel would share that core
+	// equally between the two, so the bulk work then stays away for a pause.
+	sharedAfter, pause = 60 * time.Microsecond, time.Millisecond
 	// headStart is how long a stream runs before it counts as bulk work.
 	headStart = 50 * time.Millisecond
 )
@@ -28,6 +31,9 @@ func IsYielding() bool {
 
 // A Slice times the yields of one goroutine's work. Its zero value is ready for work that may turn out small.
 type Slice struct {
+	// ForWorker spares the work its pauses. The thread that it meets on its core is most often that worker's, which needs its output.
+	ForWorker bool
+
 	ends time.Time
 }
 
@@ -40,7 +46,9 @@ func (s *Slice) Check() {
 		s.ends = time.Now().Add(headStart)
 	case time.Until(s.ends) <= 0:
 		began := time.Now()
-		yield()
+		if yield() > sharedAfter && !s.ForWorker {
+			time.Sleep(pause)
+		}
 		s.ends = time.Now().Add(min(max(sliceTime, time.Since(began)/waitPerWork), longestSlice))
 	}
 }

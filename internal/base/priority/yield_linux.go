@@ -2,15 +2,19 @@ package priority
 
 import (
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-func yield() {
+// yield returns how long the kernel has let other threads run.
+func yield() time.Duration {
 	awaitNetworkPoll()
+	began := time.Now()
 	// This is no blocking call, so Go need not hand the processor to another thread.
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	return time.Since(began)
 }
 
 // idleEvents holds the event descriptors that no goroutine is waiting for.

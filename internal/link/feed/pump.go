@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/quiet"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // An Outlet takes a stream's frames: a link to a parent, or the root's own client.
@@ -96,9 +97,11 @@ type Pump struct {
 func NewPump(ctx context.Context, out Outlet, account *flow.Account, parking Parking) *Pump {
 	now := time.Now()
 	timer := time.NewTimer(time.Hour)
+	link, isRemote := out.(*transport.Outbound)
 	return &Pump{
 		ctx: ctx, out: out, account: account, parking: parking, timer: timer, reviewed: now, begun: now,
 		oneCore: runtime.GOMAXPROCS(0) == 1, copier: copier{account: account},
+		slice: priority.Slice{ForWorker: isRemote && link.Receiver().Role == topology.Worker},
 	}
 }
 
@@ -320,6 +323,9 @@ func (p *Pump) Starved(waited time.Duration, now time.Time) {
 		p.Flush()
 	}
 }
+
+// Yield is for a source that reads many records for each one that it returns. It lets other work go first if that is due.
+func (p *Pump) Yield() { p.slice.Check() }
 
 // Started reports whether anything has been sent, or is in a frame, which even a failure sends.
 func (p *Pump) Started() bool { return p.started || p.frame != nil }

@@ -128,7 +128,8 @@ func (l *link) serve(plain net.Conn, first bool) {
 	}
 	conn := quiet.Wrap(plain)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
-	go func() { l.fail(l.outbox.drain(l.ctx, conn, first, isSecure)) }()
+	sending := priority.Slice{ForWorker: l.caller().Role == topology.Worker}
+	go func() { l.fail(l.outbox.drain(l.ctx, conn, first, isSecure, sending)) }()
 	counter := &countingReader{conn: conn, link: l}
 	r := newReader(counter, isSecure)
 	var slice priority.Slice

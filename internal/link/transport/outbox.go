@@ -247,8 +247,7 @@ func (o *outbox) finish(w *writer) {
 }
 
 // drain writes messages to conn until that fails or ctx ends.
-func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first, isSecure bool) error {
-	var slice priority.Slice
+func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first, isSecure bool, slice priority.Slice) error {
 	w := &writer{conn: conn, isSecure: isSecure}
 	var wakeFirst, wakeStripe <-chan struct{}
 	o.mu.Lock()

@@ -27,14 +27,8 @@ import (
 // one core. They count how long a request waits on that core's own clock, which is the CPU time of all the nodes.
 // So whatever else the machine runs does not count, and whatever an export takes does.
 
-// mostSlowdown returns how much longer requests may take beside some exports. The aim is 1.75 for all. Those that run in
-// the tree's own processes do not always meet it, which is a known issue. Without their yields, they miss this limit too.
-func mostSlowdown(args []string) float64 {
-	if slices.Contains(args, "--in-cluster") {
-		return 1.75
-	}
-	return 3
-}
+// mostSlowdown is how much longer requests may take beside an export. Without the yields, they take 2.5 to 4.6 times as long.
+const mostSlowdown = 1.75
 
 // A oneCore is a cluster on one core, with a store for in-cluster exports.
 type oneCore struct {
@@ -157,8 +151,8 @@ func (c *oneCore) requireFirst(measure func() float64, args []string) {
 	c.AwaitIdle()
 	// A core runs at half its speed while its sibling thread is busy, which may have begun meanwhile.
 	slowdown := beside / max(alone, measure())
-	if c.t.Logf("requests take %.2f times as long", slowdown); slowdown > mostSlowdown(args) {
-		c.t.Errorf("that is over %v", mostSlowdown(args))
+	if c.t.Logf("requests take %.2f times as long", slowdown); slowdown > mostSlowdown {
+		c.t.Errorf("that is over %v", mostSlowdown)
 	}
 }
 
@@ -196,7 +190,7 @@ func TestWritesComeFirstBesideManyExportingServers(t *testing.T) {
 	c.requireFirst(c.timer(c.write()), append(endlessExports()["in the cluster"], "--parallel", "4"))
 }
 
-// An export through the root is left out: it still makes these queries up to 3.2 times as slow.
+// An export through the root is left out: it still makes these queries over twice as slow.
 func TestSmallQueriesComeBeforeAnExport(t *testing.T) {
 	for _, name := range []string{"in the cluster", "an aggregate"} {
 		args := endlessExports()[name]
