@@ -7,8 +7,8 @@
 **How it showed.** Beside exports through a root, heavy aggregates or backups that fill the cores, the 99th percentile of writes and small queries is 1.3 to 2.9 times that without them. The goal is 2.
 Where a night's reads and uploads share one full link of 1 Gbit/s, it is six to seven times, as it was before.
 
-**Cause.** That work runs in the tree's own processes, where it can only yield between slices. Garbage collection and the copying of frames do not yield at all. Uploads pass no bound on the bytes in flight.
+**Cause.** That work runs in the tree's own processes, where it can only yield between slices. Garbage collection and the copying of frames do not yield at all. On a slow link the reads pass their bound by up to four frames, and uploads pass no bound.
 
-**Fix.** None yet. Workers could serve the subtrees of such exports. Uploads need a bound of their own.
+**Fix.** None yet. Bulk work now [pauses on a shared core](../few-large-tasks.md#writes-beside-bulk-work), but the percentile has not been measured again. Workers could serve the subtrees of such exports. Pacing the uploads gained little.
 
-**Test.** None for the percentile, which needs a quiet machine. On one core, `TestWritesComeFirstFromAnExportsStart` holds the median to 3 times beside an export through the root, and `TestSmallQueriesComeBeforeAnExport` beside an aggregate. Small queries beside an export through the root take 1.7 to 3.2 times as long there, and have no test.
+**Test.** None for the percentile, which needs a quiet machine. On one core, `TestWritesComeFirstFromAnExportsStart` holds the median to 1.75 times beside an export through the root, and `TestSmallQueriesComeBeforeAnExport` beside an aggregate. Small queries beside an export through the root still take up to 2.2 times as long there, and have no test.
