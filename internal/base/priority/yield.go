@@ -15,6 +15,8 @@ const (
 	sharedAfter, pause = 60 * time.Microsecond, time.Millisecond
 	// headStart is how long a stream runs before it counts as bulk work.
 	headStart = 50 * time.Millisecond
+	// pausesAfter is how long it runs before it also pauses. A dashboard's heavier query must not give way to a worker.
+	pausesAfter = 500 * time.Millisecond
 )
 
 // yieldsTo belongs to the process, as the scheduler does. A simulation of many nodes leaves it nil.
@@ -34,7 +36,7 @@ type Slice struct {
 	// ForWorker spares the work its pauses. The thread that it meets on its core is most often that worker's, which needs its output.
 	ForWorker bool
 
-	ends time.Time
+	first, ends time.Time
 }
 
 // Check lets all other work that is ready go first, in this process and on this core, if the slice is used up.
@@ -43,10 +45,11 @@ func (s *Slice) Check() {
 	switch {
 	case !IsYielding():
 	case s.ends.IsZero():
-		s.ends = time.Now().Add(headStart)
+		s.first = time.Now()
+		s.ends = s.first.Add(headStart)
 	case time.Until(s.ends) <= 0:
 		began := time.Now()
-		if yield() > sharedAfter && !s.ForWorker {
+		if yield() > sharedAfter && !s.ForWorker && began.Sub(s.first) > pausesAfter {
 			time.Sleep(pause)
 		}
 		s.ends = time.Now().Add(min(max(sliceTime, time.Since(began)/waitPerWork), longestSlice))
