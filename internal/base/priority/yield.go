@@ -16,7 +16,7 @@ const (
 	// headStart is how long a stream runs before it counts as bulk work.
 	headStart = 50 * time.Millisecond
 	// pausesAfter is how long it runs before it also pauses. A dashboard's heavier query must not give way to a worker.
-	pausesAfter = 500 * time.Millisecond
+	pausesAfter = 250 * time.Millisecond
 )
 
 // yieldsTo belongs to the process, as the scheduler does. A simulation of many nodes leaves it nil.
