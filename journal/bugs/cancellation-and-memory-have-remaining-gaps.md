@@ -4,7 +4,7 @@
 
 **Found by** the model that fixed the rest.
 
-**How it showed.** By reading. If a server's pause has ended a task, or a stream that had delivered nothing, and that server then freezes, the repeat ends only with its link, in 8 to 10 s. So does the repeat of a stream whose link broke before its first frame. A frozen client of `--in-cluster` keeps a repeated task for 10 s, and a frozen restore any task. [Other tasks](a-frozen-client-kept-its-tasks.md) and [late writes beside slow readers](slow-readers-held-up-a-late-write.md) have their own entries. A late write behind a hung bucket holds its memory for 3 s after its sender has left. `sluice cancel` cannot end an answer that is wholly remembered. A follower with far less memory than its leader can be given more archived days than it has room for.
+**How it showed.** By reading. If a server's pause has ended a task, or a stream that had delivered nothing, and that server then freezes, the repeat ends only with its link, in 8 to 10 s. So does the repeat of a stream whose link broke before its first frame. A frozen client of `--in-cluster` keeps a repeated task for 10 s, and a frozen restore any task. [Other tasks](a-frozen-client-kept-its-tasks.md) and [late writes beside slow readers](slow-readers-held-up-a-late-write.md) have their own entries. An independent tester (a model) froze the workers together with their root or their client, and the storage nodes kept those streams for 9 s, since nobody was left to end them. A late write behind a hung bucket holds its memory for 3 s after its sender has left. `sluice cancel` cannot end an answer that is wholly remembered. A follower with far less memory than its leader can be given more archived days than it has room for.
 
 **Cause.** The first is [by design](../silent-parents.md), so that a slow root still finishes. A remembered answer opens no query. Only the leader judges an attachment.
 

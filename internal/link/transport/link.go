@@ -52,6 +52,7 @@ type link struct {
 	forget  func() // removes the link from its network
 	callers int    // calls under way from this side
 	rented  bool   // by the listening side
+	favored bool   // its peer is, so that it is not closed to make room
 
 	heard     atomic.Uint64 // signs of life: whole messages, and good parts of long ones
 	askedAt   atomic.Int64  // the time since began from which an Answer is due, or 0
@@ -88,6 +89,7 @@ func newLink(n *Network, peer *topology.Node, token string, forget func()) *link
 }
 
 func (l *link) connect() {
+	l.noteFavor()
 	conn, err := l.dial(false)
 	if err != nil {
 		l.fail(err)

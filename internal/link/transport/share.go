@@ -24,13 +24,23 @@ func (n *Network) keptLinks() int {
 	return int(max(n.cfg.Self.Memory, topology.MinMemory) / linkShare / linkBytes)
 }
 
-// Favor names the nodes that this one cannot work without, which must be few. Their links are accepted however many others there are.
+// Favor names the nodes that this one cannot work without, which must be few. Their links are accepted however many
+// others there are, and are not closed to make room for those.
 func (n *Network) Favor(nodes func() []*topology.Node) { n.favored.Store(&nodes) }
 
 // isFavored must not be called under the network's lock.
 func (n *Network) isFavored(name string) bool {
 	nodes := n.favored.Load()
 	return nodes != nil && slices.ContainsFunc((*nodes)(), func(node *topology.Node) bool { return node.Name == name })
+}
+
+// noteFavor is for a link that is about to be dialled.
+func (l *link) noteFavor() {
+	if n := l.network; n.isFavored(l.peer.Name) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		l.favored = true
+	}
 }
 
 // rentAccepted pays for a link beyond the share that another node has dialled. It needs the network's lock.
@@ -67,7 +77,9 @@ func (n *Network) closeIdle() (room bool) {
 		if len(n.dialled) < n.keptLinks() {
 			break
 		}
-		l.closeIfIdle()
+		if !l.favored {
+			l.closeIfIdle()
+		}
 	}
 	return len(n.dialled) < n.keptLinks()
 }

@@ -177,3 +177,30 @@ func TestACrowdOfCallersLeavesRoomForTheNodesOwnWork(t *testing.T) {
 		calls.Wait()
 	})
 }
+
+func TestCallsToManyNodesDoNotPushOutTheLinkToAFavoredOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answer := make(chan struct{})
+		close(answer)
+		topo, networks := manyNetworks(t, answer)
+		hub, fellow, dials := networks["root-0"], topo.Nodes[1], 0
+		hub.Favor(func() []*topology.Node { return []*topology.Node{fellow} })
+		dial := hub.cfg.Dial
+		hub.cfg.Dial = func(ctx context.Context, to *topology.Node) (net.Conn, error) {
+			if to.Is(fellow) {
+				dials++
+			}
+			return dial(ctx, to)
+		}
+		for range 10 {
+			for _, node := range topo.Nodes[1:] {
+				if _, err := hub.Call(t.Context(), node, "wait", nil); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		if dials != 1 {
+			t.Errorf("the favored node was dialled %d times", dials)
+		}
+	})
+}
