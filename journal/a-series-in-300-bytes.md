@@ -1,5 +1,7 @@
 # A series in 300 bytes, and shards of 20 million
 
+Its replay and its pacing of writes are replaced by [Half lines, even seals and a quicker replay](half-lines-and-even-seals.md).
+
 **Problem.** Writes were cheap, but a fleet was large. A node needed 1,110 bytes of its cap for a series that takes 107, and its limits were constants: a seal every 85 million samples, a table every 524,288 new series, 16 MiB for a job.
 So a shard of 20 million series sealed every 4.4 minutes, for 30 to 40 s of one core. The goal was 1.5 billion series in three copies on 24 machines of 128 GB.
 
