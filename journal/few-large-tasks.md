@@ -46,7 +46,7 @@ That night is small, so fewer files count for much. A larger one ran three times
 The raw night's CPU was 0.61, 0.62 and 0.58, the stepped night's 0.60, 0.49 and 0.44, and the whole day's 0.69, 0.66 and 0.77. On 32 cores the whole day's time was 1.03, 0.96 and 1.14.
 
 **There, 11 minutes took 1.5 to 1.7 times as long as with 94bc2de8.** That run is how we found the slack's cost, and it was not repeated without it. Each version had also loaded its own data, with different segments.
-With that difference alone, and 375,000 series on each of three shards, the time's ratio is 0.84. So the whole day and the 11 minutes meet their targets narrowly, and not on every layout.
+With that difference alone, and 375,000 series on each of three shards, the time's ratio is 0.84, against 0.73 on the same data. So the whole day and the 11 minutes meet their targets narrowly, and not on every layout.
 
 ## Each change by itself
 
