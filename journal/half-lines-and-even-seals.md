@@ -60,7 +60,7 @@ Half lines also turn the cliff into a slope. These are single runs of 2 million 
 
 **Page cache.** Go let garbage fill the cap up to its memory limit, although a heap of memtables has no pointers and costs a collection next to nothing.
 Once its heap passes half the cap, a storage node now allows a sixteenth of the cap as garbage. Its peak fell from 83% of the cap to about 70%.
-With a million series in 1 GiB, an export of 2% beside writes takes 0.59 and 0.45 s, where the release takes 0.71 and 0.86. On tight nodes the gain is within the noise.
+With a million series in 1 GiB, an export of 2% beside writes takes 0.59, 0.45 and 0.42 s, where the release takes 0.71, 0.86 and 0.67. On tight nodes the gain is within the noise.
 We did not move the memtables out of Go's heap, since a scan that outlived one would then crash the node.
 
 ## Replay
@@ -95,7 +95,7 @@ The steps below are single runs with a million series.
 ## Eight hours in one batch
 
 We gained nothing here. With 2 million series, the release takes 0.25, 0.21 and 0.22 µs a sample, and the new code 0.13, 0.14 and 0.15. But that is a merge which has not come due yet: the memtable is larger, so there are fewer segments, and an export of them took 2.2 s in place of 0.5 to 1.1.
-With a million series both merge, and take 0.20 and 0.21 against 0.22 and 0.24. A profile of 232 million samples has no large part to remove:
+With a million series both merge: the release takes 0.20, 0.21 and 0.15, and the new code 0.22, 0.24 and 0.22. A profile of 232 million samples has no large part to remove:
 
 | Part | CPU-seconds of 45 |
 |---|---|
