@@ -17,6 +17,8 @@ An index of values to shards would have about 3 billion entries for 75 million d
 
 Filters could be written with each table file. We build them from the file's postings at the first question instead, so there is no new format, and a cluster that is never asked pays nothing. At 3.05 bytes a label, 134 of 2 million absent labels pass. They count in the store's own budget. A loan from the ledger would have been recalled in each large export.
 
+In an upgrade of 34 shards from 94bc2de8, each of 100 new series was found at once. Queries read all shards until two replicas of each had been upgraded, and one shard after that.
+
 ## Figures
 
 `scripts/bench-small-queries` on 800 shards, 400 leaves and 40 mids, on 32 cores. It has 200,000 series, and 10,000 live samples a second with churn, which take 5 cores. One device gets a seventh of the queries. Every answer was checked. Three turns each:

@@ -36,6 +36,8 @@ When the instant panels named their whole second, nothing of them was shared, an
 
 [Remembered results](remembering-results.md) ended at midnight, since a store knew only which days had changed. It now knows the minutes of the days around now, so a costly range remembers its steps up to two minutes ago, and its entry moves along. With timely samples, the cache's model computes at most 7 of an hour's 60 minutes.
 
+The gain is smaller than that suggests, since most of a short range's cost is for each series. A sum by region of 1 million generated series, in steps of 30 s, was repeated beside live writes on six cores. In three turns, six hours took 0.09 to 0.11 s from the third time on, against 0.16 to 0.23 before. One hour took 0.09 to 0.11 s, against 0.09 to 0.13.
+
 A sample of any series that comes later than that voids the entry, and doubles the margin. So a fleet in which some meter is always hours late gains nothing, and the query then goes unchecked for ten minutes. We did not use tallies here, which only the selected series change: a move would take three of them.
 
 A check wakes every shard. A pruned query must never pay that, so on a large cluster a query's first computation only shows whether it reads few shards.
