@@ -49,6 +49,10 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [No request is half understood](parameters-that-would-be-ignored.md): refusing bodies and parameters that would be ignored, and renamed metrics that would count twice.
 - [Remembering results, and no roll-ups](remembering-results.md): what shows that a cached result still holds, and why versions come before tallies.
 - [A year of minutes](long-ranges.md): what each change gave a long range's first query, and where the rest goes.
+- [Heavy PromQL](heavy-promql.md): where four heavy queries spent their time, what each change gained, and the limit.
+- [Joins on the leaves](joins-on-the-leaves.md): the root sends a table down as runs of steps, and merges only where it cannot.
+- [Sharing work between viewers](sharing-work-between-viewers.md): one computation for identical queries, and ranges that slide within a day.
+- [Months and time-weighted means](months-and-time-weighted-means.md): calendar steps, what `twa` costs, and `sluice eval`.
 
 ## Samples and storage
 
@@ -75,7 +79,8 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Excerpts](excerpts.md): a copy of a nightly job's series, how the cluster learns the job, and what each range of keys still costs.
 - [A memtable of lines](a-memtable-of-lines.md): samples stay integers from the log to the day's chunk, seals come half as often, and they rest.
 - [Stubs for archived days](stubs-for-archived-days.md): why archiving is a local merge that compares each series, how a scout batches reads, and how attaching goes through the log.
-- [A series in 300 bytes, and shards of 20 million](a-series-in-300-bytes.md): leases, parallel seals and replay, and the cliff that remains.
+- [A series in 300 bytes, and shards of 20 million](a-series-in-300-bytes.md) †: leases, parallel seals and replay, and the cliff that remains.
+- [Half lines, even seals and a quicker replay](half-lines-and-even-seals.md): two thirds of a machine's load, why writes stopped, late samples and slow meters.
 
 ## Writes and recovery
 
@@ -196,6 +201,9 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Slices of a day](slices-of-a-day.md): why an erasure rewrites 256 MiB and not a shard's day, and why patches still span the shard.
 - [Import by a stated mapping](import-by-a-stated-mapping.md): why cells can only refuse, and what that costs.
 - [Asking between backups](asking-between-backups.md): why a restore asks about manifests that the catalog does not list.
+- [What a header leaves out](what-a-header-leaves-out.md): why no rule both takes every feed and merges none, and exports without a mark.
+- [Line protocol and OTLP](line-protocol-and-otlp.md): memory for gzip, what the protocols' libraries cannot bound, and speed beside VictoriaMetrics.
+- [Rights by label](rights-by-label.md): where a scope is applied, and how a limited token stays harmless on the last release.
 
 ## Running nodes
 
@@ -245,6 +253,9 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A cheaper night on storage](a-cheaper-night-on-storage.md): blocks from the witness, edges, quiet reads, and why the cost is not halved.
 - [Resampling in the encoder](resampling-in-the-encoder.md): a stepped night at the cost of a raw one, and what is left of a worker's CPU.
 - [What a quiet link costs](what-a-quiet-link-costs.md): pings, and not small frames, were the chatter.
+- [Few, large tasks](few-large-tasks.md): why tasks were repeated, the night's CPU beside 94bc2de8, pauses on shared cores, and paced uploads that failed.
+- [Pruning shards by their filters](pruning-shards-by-their-filters.md): a query for any label reads only the shards that may have it.
+- [A storm on 24 machines](a-storm-on-24-machines.md): 800 shards through a site's loss, its return and a blackout, and where the night's time goes there.
 
 ## Checking
 
