@@ -122,3 +122,5 @@ On seven of the eight remaining roots no request failed, and the longest wait of
 - **Copies of slow tasks** still take an eighth or more of the tasks' time, though there is no tail to shorten.
 - **The first stepped night makes the replicas write excerpts again,** on both fleets, although it has the raw night's selector. The next night took 29.1 s, while storage read 761 GB and wrote about 220. That did not repeat on one machine, and we have not found the cause.
 - **The tunnel** takes a quarter of the busy machines' cores. A real network would not.
+
+[Two later runs](a-storm-on-24-machines.md) have the same table for 24 machines, after the tasks became fewer and larger.

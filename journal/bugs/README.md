@@ -1,13 +1,10 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 33 are open in whole or in part, and 959 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 32 are open in whole or in part, and 976 are fixed or closed.
 
 ## Open
 
 - [A map that forgets a fresh record](a-map-that-forgets-a-fresh-record.md) (loss)
-- [A header can say whose a table is, and import leaves that out](a-header-can-say-whose-a-table-is.md) (wrong answer)
-- [Sums without a manifest pass for raw samples](sums-without-a-manifest-pass-for-raw-samples.md) (wrong answer)
-- [A root ran out of memory after a site was lost](a-root-ran-out-of-memory-after-a-site-was-lost.md) (crash)
 - [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
 - [A follower whose seals fail confirms more than a full disk lets it apply](a-follower-whose-seals-fail-confirms-too-much.md) (hang)
 - [A full disk keeps the segment of a deleted replacement](a-full-disk-keeps-a-deleted-replacement.md) (hang)
@@ -24,15 +21,17 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [Waits that the design still has](waits-that-the-design-still-has.md) (hang)
 - [A cut-off root can still have the last word for plain clients](a-cut-off-root-can-still-have-the-last-word.md) (promise)
+- [A large shard held writes for ten seconds](a-large-shard-held-writes-for-ten-seconds.md) (promise)
 - [A longer path passes for a queue](a-longer-path-passes-for-a-queue.md) (promise)
 - [A lost last block in two logs stops the shard](a-lost-last-block-in-two-logs-stops-the-shard.md) (promise)
-- [A lost link adds over a second to an export](a-lost-link-adds-over-a-second-to-an-export.md) (promise)
 - [A rebuilt map reports a loss in a whole shard](a-rebuilt-map-reports-a-loss-in-a-whole-shard.md) (promise)
+- [A returning site stalls the shard of the map's placers](a-returning-site-stalls-the-placers-shard.md) (promise)
 - [A row of splits keeps senders behind](a-row-of-splits-keeps-senders-behind.md) (promise)
 - [A split on slow disks fails writes](a-split-on-slow-disks-fails-writes.md) (promise)
 - [An old disk can be kept for nothing](an-old-disk-can-be-kept-for-nothing.md) (promise)
 - [Cancellation and memory have remaining gaps](cancellation-and-memory-have-remaining-gaps.md) (promise)
 - [One late ping keeps a slow leader](one-late-ping-keeps-a-slow-leader.md) (promise)
+- [Shards wait 16 s if a site returns just after another has died](a-round-from-before-a-sites-return-holds-up-the-map.md) (promise)
 - [Short stalls and stray files remain](short-stalls-and-stray-files-remain.md) (promise)
 - [Small frames overfill a slow link](small-frames-overfill-a-slow-link.md) (promise)
 - [Some bulk work still delays writes](some-bulk-work-still-delays-writes.md) (promise)
@@ -290,6 +289,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A given-up layout came back](a-given-up-layout-came-back.md)
 - [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md)
 - [A growth ended a root's refusal](a-growth-ended-a-roots-refusal.md)
+- [A header could say whose a table is, and import left that out](a-header-can-say-whose-a-table-is.md)
 - [A join missed duplicates that nothing matched](a-join-missed-duplicates-that-nothing-matched.md)
 - [A label with a character from U+100000 on in its name had no values](a-label-name-from-the-last-plane-had-no-values.md)
 - [A label with the values AM and PM joined its series](a-label-of-am-and-pm-joined-its-series.md)
@@ -299,6 +299,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A late attachment undid a deletion](a-late-attachment-undid-a-deletion.md)
 - [A limit on new series dropped sound samples](one-new-series-counted-many-times.md)
 - [A list showed a value whose samples were deleted](a-list-showed-a-value-whose-samples-were-deleted.md)
+- [A mean so far counted time that had not come](a-mean-so-far-counted-the-future.md)
 - [A mend from a peer that was ahead, and then an override, brings a replaced value back](an-override-uncovered-a-replaced-value-after-a-mend.md)
 - [A meter's date of installation was taken for the time of its reading](a-meters-installation-was-taken-for-the-time.md)
 - [A meter's id was saved as a reading](a-meters-id-was-saved-as-a-reading.md)
@@ -323,6 +324,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A refresh and a table overlooked three changed flags](changed-flags-were-overlooked.md)
 - [A refresh doubled or dropped a sample that a resumed export had misfiled](a-refresh-trusted-a-misfiled-range.md)
 - [A refreshed night recorded no removal](a-refreshed-night-records-no-removal.md)
+- [A region's export passed for the whole](a-regions-export-passed-for-the-whole.md)
 - [A renamed label column became readings](a-renamed-label-column-became-readings.md)
 - [A repeated write outlasts an override of damage on one replica](a-repeated-write-outlasts-an-override-of-damage-on-one-replica.md)
 - [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md)
@@ -400,6 +402,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Files that were named one by one lost their folder's label](named-files-lost-their-folders-label.md)
 - [Five kinds of correction counted twice](five-kinds-of-correction-counted-twice.md)
 - [Former placers can form a quorum](former-placers-can-form-a-quorum.md)
+- [Four spellings of a table were misread](four-spellings-of-a-table-were-misread.md)
 - [Four ways of writing a zone shifted the times](written-zones-were-misread.md)
 - [Hourly meters and resumed series lacked the warning about the look-back](hourly-and-resumed-series-lacked-the-warning.md)
 - [Hours or periods beside a local midnight became a label](periods-beside-a-local-midnight-became-a-label.md)
@@ -443,6 +446,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Series that came to have the same labels counted twice](series-with-the-same-labels-counted-twice.md)
 - [Sheets lost rows, labels and digits](sheets-lost-rows-labels-and-digits.md)
 - [Some columns get a wrong role unasked](some-columns-get-a-wrong-role-unasked.md)
+- [Sums without a manifest pass for raw samples](sums-without-a-manifest-pass-for-raw-samples.md)
 - [Telegraf saved zeros that nobody measured, with the manual's settings](telegraf-saved-zeros-with-the-manuals-settings.md)
 - [The 10 in `Time UTC 10 min` was taken for an offset](a-length-after-utc-was-taken-for-an-offset.md)
 - [The column `0100` was read as hour 100](column-0100-was-hour-100.md)
@@ -489,9 +493,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A damaged seat note stops its node](a-damaged-seat-note-stops-its-node.md)
 - [A fetch that brought an override crashed a replica](a-fetch-that-brought-an-override-crashed-a-replica.md)
 - [A label set above a chain of `or` killed the root](a-chain-of-or-took-exponential-time-to-compile.md)
+- [A late handshake crashed a node](a-late-handshake-crashed-a-node.md)
 - [A padded selector was compiled before its memory was reserved](padded-repeats-killed-nodes.md)
 - [A replica that had missed 300 deletions was killed at each start](missed-deletions-killed-a-replica.md)
 - [A replica whose store was stuck outgrew its memory](a-stuck-store-let-its-log-outgrow-memory.md)
+- [A root ran out of memory after a site was lost](a-root-ran-out-of-memory-after-a-site-was-lost.md)
 - [A selector of commas killed the root](a-malformed-selector-killed-roots.md)
 - [A selector panicked at the end of a column](a-selector-panicked-at-the-end-of-a-column.md)
 - [A survey of one series with a long label killed both roots](a-survey-of-one-long-label-killed-roots.md)
@@ -502,6 +508,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An empty line was taken for the header](an-empty-line-was-taken-for-the-header.md)
 - [An export's history could be cleared before it had its timer](a-history-races-its-timer.md)
 - [Dirty pages got a small storage node killed](dirty-pages-got-a-small-storage-node-killed.md)
+- [Every growth crashed its heirs](every-growth-crashed-its-heirs.md)
 - [Long text in a plan killed the root](long-text-in-a-plan-killed-the-root.md)
 - [Machine add took any text](machine-add-took-any-text.md)
 - [One task with the read token killed any query server](one-task-killed-a-query-server.md)
@@ -524,6 +531,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A copy rested until its snapshot was dropped](a-copy-rested-until-its-snapshot-was-dropped.md)
 - [A copy's root blocked the original](a-copys-root-blocked-the-original.md)
 - [A correction needed the samples that it replaced](a-correction-needed-the-samples-that-it-replaced.md)
+- [A crowd of starting nodes starved the map](a-crowd-of-starting-nodes-starved-the-map.md)
 - [A cut link between two sites made two placers overtake each other for as long as it lasted](a-cut-link-made-two-placers-duel.md)
 - [A cut manifest lost both of its copies](a-cut-manifest-lost-both-copies.md)
 - [A damaged draft of the manifest stops seals](a-damaged-draft-of-the-manifest-stops-seals.md)
@@ -539,6 +547,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A deposed leader that is busy keeps its writers](a-deposed-leader-that-is-busy-keeps-its-writers.md)
 - [A deposed leader's cutoff refused replacements for good](a-deposed-leaders-cutoff-refused-replacements.md)
 - [A deposed leader's reply pinned writes to it for 20 s](a-deposed-leader-pins-the-route.md)
+- [A detour waited for a machine without power](a-detour-waited-for-a-machine-without-power.md)
 - [A disk that an override gave up can halt its shard](a-disk-that-was-given-up-halts-its-shard.md)
 - [A drain can hang with its learner caught up](a-drain-can-hang-with-its-learner-caught-up.md)
 - [A drain counted one machine twice for a shard](a-drain-counted-one-machine-twice-for-a-shard.md)
@@ -700,6 +709,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [`export_to` took a host with a dotted İ for a listed one](export-to-took-another-host-for-a-listed-one.md)
 - [A part's signature could reach a worker's log](a-signature-reached-a-workers-log.md)
 - [A proxy on a Unix socket passed for the operator](a-proxy-on-a-unix-socket-passed-for-the-operator.md)
+- [A proxy's extra_label was ignored](a-proxys-extra-label-was-ignored.md)
 - [A restore replaced without a trace of its client](a-restore-replaced-without-a-trace-of-its-client.md)
 - [A reverse tunnel passes for the operator of a node without credentials](a-reverse-tunnel-passes-for-the-operator.md)
 - [A revoked token still wrote, deleted, and added an admin token](a-revoked-token-finished-its-requests.md)
@@ -745,6 +755,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A count that was cut got 499](a-count-that-was-cut-got-499.md)
 - [A crash could make a log forget a leap](a-crash-could-make-a-log-forget-a-leap.md)
 - [A cut, frozen or denied file ended a backup or a restore](a-cut-or-frozen-file-ended-backups-and-restores.md)
+- [A date without a midnight was refused](a-date-without-a-midnight-was-refused.md)
 - [A day's third patch stopped all backups on small servers](a-third-patch-stopped-a-small-servers-backups.md)
 - [A dead relay gave up a sound shard](a-dead-relay-gave-up-a-sound-shard.md)
 - [A deleted series' labels could stay in the file `compare`](a-deleted-key-stayed-in-the-compare-file.md)
@@ -770,6 +781,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A loss was named for ever](a-loss-was-named-for-ever.md)
 - [A lossy link pauses writes](a-lossy-link-pauses-writes.md)
 - [A lost block at an election stopped the shard](a-lost-block-at-an-election-stopped-the-shard.md)
+- [A lost link added over a second to an export](a-lost-link-adds-over-a-second-to-an-export.md)
 - [A lost machine cost a task one timeout for each of its replicas](a-lost-machine-costs-a-timeout-for-each-replica.md)
 - [A misspelt `--credentials` stayed for every later start](misspelt-credentials-stayed-for-later-starts.md)
 - [A named edit can cut a ticketed one short](a-named-edit-cuts-a-ticketed-one-short.md)
@@ -777,6 +789,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A night that the object store had refused raised no alert](a-stores-failure-raised-no-alert.md)
 - [A parked list of labels did its work again for each frame](a-parked-list-of-labels-began-again.md)
 - [A Parquet export to MinIO never published](minio-never-got-a-parquet-export.md)
+- [A partial answer named shards without their count](a-partial-answer-named-shards-without-their-count.md)
 - [A partial export fails if a shard dies before its last check](a-partial-export-fails-at-its-last-check.md)
 - [A partial export waited for a dead shard two or three times](a-partial-export-waited-for-each-probe.md)
 - [A placer was ready with an old map](a-placer-was-ready-with-an-old-map.md)
@@ -891,6 +904,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Gaps were sent after their memory was given back](gaps-were-sent-after-their-memory-was-freed.md)
 - [Ids like 2104-01 were taken for dates](ids-were-taken-for-dates.md)
 - [Import asked of Unix times whether 00:00 meant the day's end](unix-times-were-asked-for-the-days-end.md)
+- [Import lost the first reason of a refusal](import-lost-the-first-reason-of-a-refusal.md)
 - [Import made 24 requests for each object, and ignored --retry-for in buckets](import-asked-24-times-for-each-object.md)
 - [Import stops at some sound tables](import-stops-at-some-sound-tables.md)
 - [Import's guesses about hours and periods stopped sound tables](guesses-about-periods-stopped-sound-tables.md)
@@ -940,6 +954,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Sound tables stop if their numbers look like hours or periods](numbers-that-look-like-hours-or-periods.md)
 - [Spares that were switched off stopped `backup --keep`](switched-off-spares-stopped-keep.md)
 - [Sparse or slow readings seemed to be devices that take turns](sparse-readings-seemed-to-take-turns.md)
+- [target_info counted as a rejected point](target-info-counted-as-a-rejected-point.md)
 - [The disabled key of one old file stopped all backups](a-disabled-key-stopped-all-backups.md)
 - [The expiry of an operator's own authority was not seen by the alert](an-authority-expires-unseen.md)
 - [The index of a filtered table needed a flag](a-filtered-index-needed-a-flag.md)
@@ -964,6 +979,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The way back from the upgrade of format 1 forgot a node on an empty disk](the-way-back-forgot-an-empty-disk.md)
 - [The way back to copies of all disks named only the roots](the-way-back-to-copies-named-only-the-roots.md)
 - [Things that report on change needed a flag](things-that-report-on-change-needed-a-flag.md)
+- [Thirty viewers lock small panels out](thirty-viewers-lock-small-panels-out.md)
 - [Times with a no-break space were not read](a-no-break-space-hid-a-time.md)
 - [Too many queries stopped all writes, and then all queries](too-many-queries-stopped-all-writes.md)
 - [Two stores that speak S3 could not work, and nothing said so](the-manual-promised-any-s3-store.md)

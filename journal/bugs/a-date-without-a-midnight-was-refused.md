@@ -1,6 +1,6 @@
 # A date without a midnight was refused
 
-**Class:** sound work refused. **State:** fixed.
+**Class:** promise. **State:** fixed.
 
 **Found by** an independent tester (a model).
 

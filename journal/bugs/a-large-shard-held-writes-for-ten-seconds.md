@@ -1,6 +1,6 @@
 # A large shard held writes for ten seconds
 
-**Class:** a wait. **State:** open.
+**Class:** promise. **State:** open.
 
 **Found by** the developers (models), in a benchmark.
 

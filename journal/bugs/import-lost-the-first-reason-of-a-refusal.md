@@ -1,6 +1,6 @@
 # Import lost the first reason of a refusal
 
-**Class:** misleading message. **State:** fixed before any release.
+**Class:** promise. **State:** fixed before any release.
 
 **Found by** the test of commands with a limited token.
 

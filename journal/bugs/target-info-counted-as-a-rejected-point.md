@@ -1,6 +1,6 @@
 # target_info counted as a rejected point
 
-**Class:** misleading message. **State:** fixed before any release.
+**Class:** promise. **State:** fixed before any release.
 
 **Found by** an independent tester (a model).
 
