@@ -34,4 +34,4 @@ Release 94bc2de8 wrote hourly sums in the same bytes as a raw export of a meter 
 
 The first idea was to refuse an unmarked export if the cluster has other samples of its series in its range. That would stop raw exports that fill gaps, and miss a lone sum, whose range is one instant. What was built (`importer/unmarked.go`) uses that computed values lie on steps. It finds the coarsest grid of all the export's times, and refuses if a series has a saved sample off that grid, within a step of the series' range, unless the cluster has all of the series' values already. Raw samples with uneven times need no query at all, and an empty target needs one listing.
 
-What remains cannot be decided: an old export whose step is as fine as the saved samples, or whose samples the cluster lacks. The first conflicts with the saved values wherever it differs from them, and the second has nothing to count beside. `--unchecked`, and a token that may not read, skip the check. A raw export with one single time, within a day of other saved samples of its series, now needs `--as-raw`.
+An old export still passes if the cluster lacks its samples, where it has nothing to count beside, or if all the saved samples lie on its steps. I had thought the second harmless, since other values would conflict. The tester showed that it is not: `--step 1m --lookback 16m` over readings on the quarter hour turned 96 samples into 1,440. That stays a known issue. It has the same bytes as a raw export that fills gaps, but its new samples all repeat the saved one before them, which a further check could ask about. `--unchecked`, and a token that may not read, skip the check. A raw export with one single time, within a day of other saved samples of its series, now needs `--as-raw`.

@@ -1,9 +1,10 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 32 are open in whole or in part, and 976 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 33 are open in whole or in part, and 975 are fixed or closed.
 
 ## Open
 
+- [Sums without a manifest pass for raw samples](sums-without-a-manifest-pass-for-raw-samples.md) (wrong answer)
 - [A map that forgets a fresh record](a-map-that-forgets-a-fresh-record.md) (loss)
 - [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
 - [A follower whose seals fail confirms more than a full disk lets it apply](a-follower-whose-seals-fail-confirms-too-much.md) (hang)
@@ -446,7 +447,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Series that came to have the same labels counted twice](series-with-the-same-labels-counted-twice.md)
 - [Sheets lost rows, labels and digits](sheets-lost-rows-labels-and-digits.md)
 - [Some columns get a wrong role unasked](some-columns-get-a-wrong-role-unasked.md)
-- [Sums without a manifest pass for raw samples](sums-without-a-manifest-pass-for-raw-samples.md)
 - [Telegraf saved zeros that nobody measured, with the manual's settings](telegraf-saved-zeros-with-the-manuals-settings.md)
 - [The 10 in `Time UTC 10 min` was taken for an offset](a-length-after-utc-was-taken-for-an-offset.md)
 - [The column `0100` was read as hour 100](column-0100-was-hour-100.md)

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // sheet writes a table that has bars for line feeds, and T1 and T2 for times.
@@ -255,6 +256,22 @@ func TestComputedValuesOfTheLastReleaseStayOutToo(t *testing.T) {
 	if got := trailer(other); got != want {
 		t.Errorf("the copy has %s, want %s", got, want)
 	}
+}
+
+func TestFineStepsOfTheLastReleaseStayOutToo(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	c.Sluice("import", sheet(t, "time,meter,kw|2027-01-03 10:00,m,1.5|2027-01-03 10:15,m,2.5")).Succeeded()
+	steps := e2e.Finish(t, exec.CommandContext(t.Context(), e2e.Release(t, "94bc2de8"), "export", "--server", c.URL,
+		"--match", "kw", "--step", "1m", "--lookback", "16m", "--day", "2027-01-03", "--format", "ndjson")).Succeeded()
+	path := filepath.Join(t.TempDir(), "steps.ndjson")
+	check(t, os.WriteFile(path, []byte(steps.Stdout), 0o666))
+	isSaved := c.Sluice("import", path).Status == 0
+	knownbug.Expect(t, "pass for raw samples", func(t *testing.T) {
+		if isSaved {
+			t.Error("the steps pass for raw samples")
+		}
+	})
 }
 
 func get(t *testing.T, url string) string {
