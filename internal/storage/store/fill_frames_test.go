@@ -39,6 +39,7 @@ func TestFillTakesJustThePlainSeries(t *testing.T) {
 			}
 		}
 	}
+	s.jobs.Hold(true) // or a purge may remove the tombstone before the scans begin
 	match := `{id="meter-0000300"}`
 	must(apply(s, deletion(s, match, epoch+day+hour, epoch+day+2*hour)))
 	m.remove(filterFor(match), epoch+day+hour, epoch+day+2*hour)
