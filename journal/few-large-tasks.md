@@ -90,7 +90,7 @@ We chose 0.25 s, so that a dashboard's query does not pause for a worker. Both t
 **The pauses have a cost.** Beside 200,000 written samples a second on six cores, an export through the root took 2.2, 1.9 and 2.1 s, against 1.6, 1.4 and 1.2. The senders ran on overloaded cores, so their 99th percentiles say nothing.
 Beside those writes the night, which does not pause, kept 0.80, 0.72 and 0.78 of its speed. **That misses 0.8.** The writes take [a quarter of these cores](bulk-work-at-low-priority.md#result), so only cheaper writes can change it.
 
-**Pacing the uploads failed.** Branch `paced-uploads` has it. The uploads shared a bound like that of the reads, and the kernel paced them to it. A delay counted as a queue only if the uploads' own round trips and the probes both showed it.
+**Pacing the uploads failed.** [The patch](paced-uploads.patch) applies to commit 39169e8d. The uploads shared a bound like that of the reads, and the kernel paced them to it. A delay counted as a queue only if the uploads' own round trips and the probes both showed it.
 With all traffic in one queue of 1 Gbit/s on loopback, in three turns:
 
 | Writes; 9 and 14 ms without a night | Median, ms | 99th percentile | The night, s |
