@@ -4,8 +4,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 
 ## Open
 
-- [Sums without a manifest pass for raw samples](sums-without-a-manifest-pass-for-raw-samples.md) (wrong answer)
 - [A map that forgets a fresh record](a-map-that-forgets-a-fresh-record.md) (loss)
+- [Sums without a manifest pass for raw samples](sums-without-a-manifest-pass-for-raw-samples.md) (wrong answer)
 - [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
 - [A follower whose seals fail confirms more than a full disk lets it apply](a-follower-whose-seals-fail-confirms-too-much.md) (hang)
 - [A full disk keeps the segment of a deleted replacement](a-full-disk-keeps-a-deleted-replacement.md) (hang)
