@@ -47,11 +47,14 @@ func TestATaskLeavesItsOperatorsTheirMemory(t *testing.T) {
 	for n := range 400 {
 		s.data.add(heavySeries(r, n, 5, 8<<10), nil)
 	}
-	scenario(t, "3 MiB of keys", s, func(_ *testing.T, c *cluster) {
-		req := everything()
-		req.PromQL, req.Start, req.End, req.Step = `stddev by (odd) (max_over_time({n!=""}[20m]))`, 0, chunk.Window, 60_000
-		c.mustRead(req, nil)
-	})
+	// A ranking must hold its keys, and cannot fall back on further passes.
+	for _, operator := range []string{"stddev by (odd) (", "topk(60, "} {
+		scenario(t, operator, s, func(_ *testing.T, c *cluster) {
+			req := everything()
+			req.PromQL, req.Start, req.End, req.Step = operator+`max_over_time({n!=""}[20m]))`, 0, chunk.Window, 60_000
+			c.mustRead(req, nil)
+		})
+	}
 }
 
 // evaluateAlone computes a PromQL query from the saved samples, on one shard and in one pass.
