@@ -3,6 +3,14 @@
 // An export is verified from the storage nodes' disks to the caller, and goes on
 // by itself when a server dies, freezes or restarts. It either ends with a
 // [Trailer] or fails with an [*Error]; it is never silently short.
+//
+//	c, err := client.New(client.Config{Servers: []string{url}})
+//	...
+//	defer c.Close()
+//	trailer, err := c.Export(ctx, query, func(s client.Series) error {
+//		fmt.Println(s.Labels, len(s.Values))
+//		return nil
+//	})
 package client
 
 import (

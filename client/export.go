@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
@@ -28,7 +29,7 @@ type Query struct {
 	// what PromQL gives there, or, with Agg (min, max, avg, sum, count or last),
 	// that function of the samples up to the next point. The Agg twa is the
 	// time-weighted mean, in which a sample holds until the next, for up to Lookback.
-	// That includes time that has not come, so for the mean so far, set End to the present.
+	// It counts no time that has not come, so its range ends at the present at the latest.
 	Step time.Duration
 	Agg  string
 	// Months, in place of Step, makes each step of Agg so many months of Zone's calendar: 1, or 12 for years.
@@ -107,10 +108,10 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 		return Trailer{}, publicError(err)
 	}
 	c.conn.AnnounceCutoff(request)
-	stream := c.conn.Open(request, nil, 0)
-	defer stream.Close()
+	frames := c.conn.Open(request, nil, 0)
+	defer frames.Close()
 	var (
-		batcher = result.Batcher{Frames: stream, Eager: true}
+		batcher = result.Batcher{Frames: frames, Eager: true}
 		state   = result.State{Position: request.After.Clone()}
 		decoder result.Decoder
 		records []byte
@@ -120,10 +121,10 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 		// A batch of this size is one run.
 		records, err = batcher.Next(ctx, records, result.Size{Samples: 1, Bytes: 1})
 		if errors.Is(err, io.EOF) {
-			if err := state.CheckWholeFrom(stream.Origin().WholeFrom); err != nil {
+			if err := state.CheckWholeFrom(frames.Origin().WholeFrom); err != nil {
 				return Trailer{}, publicError(err)
 			}
-			return newTrailer(state.Trailer(), request.ShardCount, stream.Origin().Warnings), nil
+			return newTrailer(state.Trailer(), request.ShardCount, frames.Origin().Warnings), nil
 		}
 		run = run.emptied()
 		if err := cmp.Or(request.OrOvertaken(err), state.Add(records), decoder.Each(records, run.add)); err != nil {
@@ -177,6 +178,10 @@ func (q Query) request() (fetch.Query, error) {
 		if request.Start = zone.FirstStep(series.MinTime, request.Step); q.Months != 0 {
 			request.Start = zone.FirstYear(series.MinTime)
 		}
+	}
+	var err error
+	if request.End, err = stream.Agg(q.Agg).End(request.Start, request.End, time.Now()); err != nil {
+		return request, publicError(err)
 	}
 	if q.ShardWait != 0 {
 		request.ShardWait = &q.ShardWait

@@ -1,5 +1,8 @@
 // Sluice-bench measures a Sluice cluster of real processes, and checks every answer.
 // Its command line is stable, so that any two commits can be timed against each other.
+// Package internal/dev/bench has the scenarios, and docs/benchmark.md describes them.
+//
+//	sluice-bench --help
 package main
 
 import (

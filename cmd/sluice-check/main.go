@@ -1,4 +1,7 @@
 // Command sluice-check holds a cluster to the manual's promises, under load and faults. See docs/checks.md.
+// It exits with 1 if a promise was broken, or if too little worked to tell.
+//
+//	sluice-check --sluice bin/sluice --dir /tmp/check --duration 10m --seed 1
 package main
 
 import (

@@ -123,10 +123,6 @@ func (c *exportCommand) run(cmd *cobra.Command, args []string) error {
 	}
 	defer c.job.Client.Close()
 
-	if q := c.job.Query; q.Agg == string(stream.TimeWeighted) && q.End > time.Now().UnixMilli() {
-		meter.print("the range ends in the future, so twa holds each series' last sample for up to --lookback in time that has not come; " +
-			"--end now stops at the present")
-	}
 	var trailer result.Trailer
 	err := c.settleLookback(cmd)
 	if err == nil {

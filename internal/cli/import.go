@@ -63,7 +63,7 @@ export, or all its samples had expired.`,
 	flags.BoolVar(&config.InOrder, "in-order", false,
 		"the backups are named from the oldest to the newest; for those whose manifests show no order")
 	flags.BoolVar(&config.Replace, "replace", false,
-		"replace saved values at the same series and times; needs the admin token")
+		"replace saved values at the same series and times; needs the admin token, or a named one that can correct")
 	flags.BoolVar(&config.NewSeries, "new-series", false,
 		"a table's series are meant, even if --replace finds nothing to replace in them")
 	flags.BoolVar(&config.Respell, "respell", false, "save a header like Meter as meter even if the cluster has it as Meter")

@@ -65,7 +65,7 @@ before the loss stay protected.`,
 	cmd.Flags().BoolVar(&accept, "accept-data-loss", false,
 		"confirm that writes held only by the missing replicas may be lost")
 	cmd.Flags().StringVar((*string)(&request.KeepFounding), "keep-founding", "",
-		"if a shard was founded again by \"sluice init\", `which` founding to keep: first or last")
+		"if \"sluice init\" was run more than once for a shard, `which` run's data to keep: first or last")
 	cmd.Flags().StringVar(&request.KeepMap, "keep-map", "", "if \"sluice status\" says that the map has forked, the `node` whose line to keep")
 	cmd.Flags().BoolVar(&acknowledge, "acknowledge", false, "override nothing, and end the warnings of these shards' earlier losses")
 	return cmd

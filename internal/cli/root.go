@@ -1,4 +1,12 @@
 // Package cli is the sluice command line, a file for each command.
+//
+// A command parses its flags, calls the package that does the work, and prints the result. Results go to standard
+// output, and progress and errors to standard error. The exit status is 0 only if all that was asked for is done, 1 for
+// a failure, 2 for wrong usage, and 3 for a partial result.
+//
+// [Run] takes its arguments and outputs as parameters, so tests can call it:
+//
+//	status := cli.Run(ctx, []string{"verify", "night"}, &stdout, &stderr)
 package cli
 
 import (

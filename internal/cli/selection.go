@@ -55,8 +55,8 @@ func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.Q
 	if req.Lookback, err = parseMillis("lookback", f.lookback); err != nil {
 		return req, err
 	}
-	if req.Agg == stream.TimeWeighted && f.times.endsWithPresentPeriod() { // or the last samples would hold in time that has not come
-		req.End = max(req.Start, min(req.End, now.UnixMilli()))
+	if req.End, err = req.Agg.End(req.Start, req.End, now); err != nil {
+		return req, usagef("--%v", err)
 	}
 	hasDays := false
 	if req.PromQL != "" {

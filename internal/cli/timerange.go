@@ -91,12 +91,6 @@ func (f *rangeFlags) period() (periodUnit, string) {
 	return dayUnit, f.day
 }
 
-// endsWithPresentPeriod reports whether the range ends with today, this month or this year, which stand for what there is so far.
-func (f *rangeFlags) endsWithPresentPeriod() bool {
-	unit, text := f.period()
-	return text == unit.present || f.end == dayUnit.present
-}
-
 // setPeriod makes the flag that is given name another period, by its first date.
 func (f *rangeFlags) setPeriod(first time.Time) {
 	unit, _ := f.period()

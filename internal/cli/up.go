@@ -66,13 +66,13 @@ and returns when those nodes listen. Their disks come from "sluice init".`,
 			}
 			// One machine's nodes cannot be ready before their peers on the others have started.
 			if wait == 0 || state.Host != "" && !cmd.Flags().Changed("wait") {
-				fmt.Fprintf(cmd.OutOrStdout(), "%d nodes are listening. The root is %s\n", len(state.Nodes), state.URL)
+				fmt.Fprintf(cmd.OutOrStdout(), "%d nodes are listening. The root is %s\n", len(state.Nodes), state.OwnRoot())
 				return nil
 			}
 			if err := awaitReady(cmd.Context(), state, opts.Dir, wait); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%d nodes are ready. The root is %s\n", len(state.Nodes), state.URL)
+			fmt.Fprintf(cmd.OutOrStdout(), "%d nodes are ready. The root is %s\n", len(state.Nodes), state.OwnRoot())
 			return nil
 		},
 	}

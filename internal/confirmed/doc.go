@@ -28,6 +28,9 @@
 // that moment shows its floors with its next read or write, and unasked every 30 s. A replica that finds a floor missing from
 // its log refuses every server, so that those which know nothing of the write cannot answer without it either.
 //
+// For example, this server confirms entry 100, and two disks then go back to entry 90. Its next query carries the floor
+// 100. The replicas do not find it, and the query fails where it would otherwise have lacked ten entries.
+//
 // # When the server's own disk fails
 //
 // The record matters only after two disks of one shard have gone bad, so its own failure must not stop writes. If it cannot be

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -41,6 +42,7 @@ func isEqual(a, b stream.Floors) bool { return maps.EqualFunc(a, b, maps.Equal) 
 // Before each operation of each write the power may fail, and keep any of the blocks that were not synced. The server is also
 // killed, and syncs fail. The floors of the last write that returned must survive all that.
 func TestAPowerCutLosesNoRecordedFloor(t *testing.T) {
+	long.Only(t)
 	const shards = 400 // several blocks
 	for seed := range uint64(8) {
 		random, disk := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -160,6 +161,7 @@ func TestTheBackupThatBeganLastDecides(t *testing.T) {
 // The model is a cluster that is edited at random, of which random ranges are backed up. Each sample
 // must be restored as it stood when the last backup of its series and time began.
 func TestRestoringRandomHistories(t *testing.T) {
+	long.Only(t)
 	const names, hours = "abcd", 6
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -8,6 +8,7 @@ import (
 
 	arrowgo "github.com/apache/arrow-go/v18/arrow"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/importer/mapping"
 )
@@ -24,6 +25,7 @@ func readTables(t *testing.T, o mapping.Options, tables ...string) string {
 
 // Under one set of options, the whole table and its part each give the sample, or ask.
 func TestACorrectionIsSpeltAsItsTableWas(t *testing.T) {
+	long.Only(t)
 	oslo, err := time.LoadLocation("Europe/Oslo")
 	if err != nil {
 		t.Fatal(err)

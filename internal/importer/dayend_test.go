@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 // datedHours returns rows for some hours of each day, which stand under that day's date even if they pass 23.
@@ -50,6 +52,7 @@ func TestADayWithAGapStillShowsThatItRunsPastMidnight(t *testing.T) {
 }
 
 func TestShuffledOrLateRowsDoNotRunPastMidnight(t *testing.T) {
+	long.Only(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, hours := range [][]int{{0, 8, 16}, {0, 6, 12, 18}, hoursBut(0, 23, -1), hoursBut(6, 20, 0)} {
 		g := datedHours("date,time,kw", 30, hours)

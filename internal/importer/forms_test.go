@@ -187,3 +187,12 @@ func TestAFolderThatContradictsTheJSONRaisesADoubt(t *testing.T) {
 	dir := write(t, map[string]string{"feeder=f7/a.csv": "labels;time;value\n{\"feeder\":\"f1\"};2027-05-14;1\n"})
 	requireOfFolder(t, dir, "![--label-column feeder] [--label-column labels]")
 }
+
+func TestCommasInTimesAndNumbersPartNoCells(t *testing.T) {
+	for header, name := range map[string]string{"Zeit;Leistung": "Leistung", "Date, Time;Power, kW": "Power, kW", "time;kw": "kw"} {
+		cfg := piped(header + "\n13.11.2026, 10:30;41,5\n13.11.2026, 10:45;42,7\n")
+		cfg.Mapping.Zone = time.UTC
+		got, _ := delivered(t, cfg)
+		require(t, got, fmt.Sprintf("{__name__=%q} 10:30=41.5 10:45=42.7", name))
+	}
+}

@@ -6,6 +6,9 @@
 //
 // Package mapping decides how a table is read, from its header and what the user states. The checks here can only refuse:
 // tables that disagree with each other (tableSet), and tables that disagree with what the cluster holds (comparison).
+//
+//	preview, report, err := importer.DryRun(ctx, cfg) // needs no cluster
+//	report, err = importer.Run(ctx, cfg)
 package importer
 
 import (
@@ -73,6 +76,8 @@ type importJob struct {
 	isTrial bool
 	inputs  []*input
 	backups []*backup
+	// unmarked are the exports that only the cluster can tell from raw samples.
+	unmarked []unmarkedExport
 	// parts are the exports that hold a range of keys. They have only their names and manifests.
 	parts []files.Verified
 	// afterExport, if set, is called when an export that is not in the spool has been delivered.
@@ -124,8 +129,8 @@ func (j *importJob) check(ctx context.Context) error {
 	if err != nil || j.Cluster == nil {
 		return err
 	}
-	for _, in := range j.inputs {
-		if err := j.checkUnmarked(ctx, in); err != nil {
+	for _, export := range j.unmarked {
+		if err := j.checkUnmarked(ctx, export); err != nil {
 			return err
 		}
 	}

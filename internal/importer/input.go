@@ -25,10 +25,8 @@ type input struct {
 	backup *backup // nil for any other input
 	// computed says how an export's values were computed from samples, as far as it has been read.
 	computed string
-	// hasManifest is known once an export has been inspected.
+	// hasManifest is known once the input has been inspected.
 	hasManifest bool
-	// grid is set for an export that may have computed values under their own labels, without saying so.
-	grid *stepGrid
 }
 
 // findInputs lists what the paths stand for, in their order.
@@ -88,6 +86,7 @@ func (j *importJob) inspect(ctx context.Context, in *input) error {
 		return err
 	}
 	in.unread, in.isPipe, in.isFolder, in.computed = r, r.IsPipe(), r.IsFolder(), r.Computed()
+	in.hasManifest = r.Manifest != nil
 	// This spares the reading where the start tells enough. Each series is checked again as it is read.
 	if err := j.checkComputed(r.Name, in.computed, !addsLabel(j.Mapping.Labels, nil)); err != nil {
 		return err
@@ -122,7 +121,6 @@ func (j *importJob) inspect(ctx context.Context, in *input) error {
 
 func (j *importJob) inspectExport(ctx context.Context, in *input) (err error) {
 	manifest, times := in.unread.Manifest, span{oldest: series.MaxTime, newest: series.MinTime}
-	in.hasManifest = manifest != nil
 	labels := relabeler{labels: j.Mapping.Labels}
 	var steps stepGrid
 	visit := labels.before(func(_ series.Key, samples chunk.Samples) error {
@@ -146,7 +144,8 @@ func (j *importJob) inspectExport(ctx context.Context, in *input) (err error) {
 		in.spool = j.spoolExport
 	}
 	if manifest == nil && in.computed == "" && labels.keepsSome && !j.AsRaw && !j.Unchecked && steps.mayBeSteps() {
-		in.grid = &steps
+		read := func(visit files.Visitor) error { return j.readExport(ctx, in, visit) }
+		j.unmarked = append(j.unmarked, unmarkedExport{in.Name, steps, read})
 	}
 	if j.Unchecked || in.isPipe { // its manifest may no longer describe it, and a restore opens its backups again
 		return nil

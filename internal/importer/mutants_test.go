@@ -53,6 +53,7 @@ func TestTablesCatchMutants(t *testing.T) {
 		"a lost name says nothing":   {here, apart, here + "/duplicates.go", "file.lostName.Name != r.unnamed.lostName.Name", "false"},
 		"a corner says nothing":      {planners, headers, mapping + "/unsaved.go", "case c.role.isTime(), l.isIdle(c, first):", "case l.isIdle(c, first):"},
 		"kvarh_1 joins kWh_1":        {planners, headers, here + "/origin.go", "|| o.lostName.BarsJoining", ""},
+		"old fine steps are raw":     {planners, "TestFineStepsOfTheLastReleaseStayOutToo", here + "/unmarked.go", "2*c.repeating > c.intervals", "false"},
 		"old sums are raw":           {planners, "TestComputedValuesOfTheLastReleaseStayOutToo", here + "/unmarked.go", "err == nil && s.hasBetween", "false && s.hasBetween"},
 		"CSV is raw":                 {planners, "TestComputedValuesWithoutAManifestStayOutToo", here + "/computed.go", "isBareCSV(r) && keeps", "false && keeps"},
 		"units have no zone":         {here, madeUp, mapping + "/untimed.go", "offset != nil && *offset == 0", "offset != nil && false"},

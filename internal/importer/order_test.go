@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/importer/mapping"
@@ -52,6 +53,7 @@ func idleAt(index uint64) change { return logged(7, [2]uint64{index, index}) }
 func ofCluster(id string) change { return func(m *files.Manifest) { m.Cluster = id } }
 
 func TestARestoreNeverGuesses(t *testing.T) {
+	long.Only(t)
 	const before, after = "a@1=1 a@2=1 b@1=1", "a@1=1 a@2=1"
 	hourAgo := func(m *files.Manifest) { m.Began, m.BeganMillis = m.Began.Add(-time.Hour), m.BeganMillis-hourMillis }
 	serverHourAgo := func(m *files.Manifest) { m.History.Began -= hourMillis }

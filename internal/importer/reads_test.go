@@ -24,6 +24,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/dev/s3test"
 	"kestrelgrid.example/sluice/internal/format/files"
 )
@@ -79,6 +80,7 @@ func inBucket(t *testing.T, texts map[string]string, mishap func(*http.Request) 
 
 // Each request in turn is refused. The result must be right, or the error must be the store's.
 func TestARefusedRequestIsNoDamage(t *testing.T) {
+	long.Only(t)
 	const once = time.Nanosecond
 	var requests, refused atomic.Int64
 	texts := soundFiles(t)

@@ -108,10 +108,13 @@ func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, 
 	// Rows within the hour show their order by stepping back. The two rows of an hourly table cannot, and a sort may swap them.
 	// Rows of one pass show it only by their neighbours, which in a correction may be any.
 	isOnePass := ok && (second == nil || len(second) == len(rows)) && hasReadings
-	mayBeSwapped := len(upper) == 1 && len(lower) == 1 && (upper[0].Absent != lower[0].Absent || upper[0].Value != lower[0].Value)
+	mayBeSwapped := len(upper) == 1 && len(lower) == 1 && (upper[0].Absent != lower[0].Absent || upper[0].Value != lower[0].Value) && !isChosen
+	if at := len(rows) - len(second); len(rows) > 2 && hasReadings && 0 < at && at < len(rows) && rows[at].Time == rows[at-1].Time {
+		mayBeSwapped = true // a sorted sheet with gaps has only such a tie, and any of its other rows may be of either pass
+	}
 	local := time.UnixMilli(first.Time).In(r.Mapping.Zone).Format(time.DateTime)
 	switch {
-	case ok && mayBeSwapped && !isChosen && choice != mapping.ByRows && choice != mapping.Unbroken:
+	case ok && mayBeSwapped && choice != mapping.ByRows && choice != mapping.Unbroken:
 		return &mapping.Question{
 			Reason: fmt.Sprintf("%s: the time %s happens twice in %v, where the clocks go back, and only the order of its two rows "+
 				"says which is which; a sort in a spreadsheet may have swapped them", r.origins.place(first.Line), local, r.Mapping.Zone),

@@ -22,7 +22,7 @@ func (j *importJob) spoolTables(ctx context.Context, in *input) error {
 	parts, err := in.Parts()
 	for _, part := range parts {
 		if err == nil {
-			err = j.spoolTable(ctx, &input{Input: part, computed: in.computed})
+			err = j.spoolTable(ctx, &input{Input: part, computed: in.computed, hasManifest: in.hasManifest})
 		}
 	}
 	return err
@@ -44,7 +44,10 @@ func (j *importJob) spoolTable(ctx context.Context, in *input) error {
 	case err != nil:
 		return fmt.Errorf("%s: %w", r.Name, err)
 	}
-	return j.checkTable(in, r, keepsSomeSeries)
+	if err := j.checkTable(in, r, keepsSomeSeries); err != nil || !keepsSomeSeries {
+		return err
+	}
+	return j.noteUnmarkedPart(ctx, in, r)
 }
 
 // spoolRows also reports whether some series has got no label that it lacked.

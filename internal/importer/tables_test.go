@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/importer/mapping"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -167,6 +168,7 @@ func (m *madeUpTable) follow(t *testing.T, options mapping.Options, flags ...str
 }
 
 func TestAMadeUpTableIsReadExactlyOrAskedAbout(t *testing.T) {
+	long.Only(t)
 	oslo, err := time.LoadLocation("Europe/Oslo")
 	if err != nil {
 		t.Fatal(err)

@@ -117,3 +117,26 @@ func TestTheDaysOfTypedInstantsAreThoseOfTheZone(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIndexThatPandasOnlyDescribesIsNotLost(t *testing.T) {
+	type row struct {
+		Date string  `parquet:"date"`
+		Kw   float64 `parquet:"kw"`
+	}
+	file := func(name string) Config {
+		var out bytes.Buffer
+		metadata := `{"index_columns": [{"kind": "range", "name": ` + name + `, "start": 101, "stop": 102, "step": 1}]}`
+		if err := parquetgo.Write(&out, []row{{"2027-05-14", 1.5}}, parquetgo.KeyValueMetadata("pandas", metadata)); err != nil {
+			t.Fatal(err)
+		}
+		return Config{Paths: []string{write(t, map[string]string{"a.parquet": out.String()})}}
+	}
+	got, _ := delivered(t, file(`"meter"`))
+	require(t, got, "![--drop-label meter]")
+	dropped := file(`"meter"`)
+	dropped.Mapping.Labels = map[string]string{"meter": ""}
+	for _, cfg := range []Config{dropped, file("null")} {
+		got, _ = delivered(t, cfg)
+		require(t, got, `{__name__="kw"} 00:00=1.5`)
+	}
+}

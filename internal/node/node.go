@@ -1,5 +1,10 @@
 // Package node runs one process of a cluster: it opens the port, divides the
 // memory budget, wires the parts of its role together, and drains them at the end.
+//
+// It is the only package that knows all parts of a role, and it passes each its configuration. It also enforces the
+// right that each route declares, before the handler runs.
+//
+//	err := node.Run(ctx, cfg) // returns once ctx has ended and the node has drained
 package node
 
 import (

@@ -30,7 +30,7 @@ type queryServer struct {
 }
 
 func newQueryServer(n *node) (*queryServer, error) {
-	placers := &placer.Client{Topology: n.topology, Network: n.network, Tokens: n.guard.Tokens}
+	placers := &placer.Client{Topology: n.topology, Network: n.network, Self: n.Self, Tokens: n.guard.Tokens}
 	p, err := placer.Open(placer.Config{Client: placers, Self: n.Self, Log: n.Log})
 	if err != nil {
 		return nil, err

@@ -33,7 +33,7 @@ func (c Config) dataDir() datadir.Dir {
 
 func newPlacerClient(n *node) *placer.Client {
 	dir := n.dataDir()
-	placers := &placer.Client{Topology: n.topology, Network: n.network, Tokens: n.guard.Tokens}
+	placers := &placer.Client{Topology: n.topology, Network: n.network, Self: n.Self, Tokens: n.guard.Tokens}
 	placers.OnMove = func(names []string) { dir.JotNote(placersNote, names) }
 	placers.Remember(datadir.ReadNote[[]string](dir, placersNote))
 	n.network.Favor(func() []*topology.Node { return append(placers.Known(), n.fellowReplicas()...) })

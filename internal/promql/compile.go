@@ -345,7 +345,7 @@ func joined(j *join, left, right vector) vector {
 		if j.dropsName() {
 			erased = slices.Concat(erased, metadata)
 		}
-		j.mayCollide = !many.membersAgreeOn(claim{alike: erased})
+		j.mayCollide = !many.membersAgreeOn(distinctness{alike: erased})
 	}
 	if many.isRanked {
 		return j.keepingPlaces(v, matching, left, right)

@@ -33,7 +33,7 @@ type origin struct {
 }
 
 // assume reports whether the plan may rely on a claim about the series.
-func (o *origin) assume(c claim) bool {
+func (o *origin) assume(c distinctness) bool {
 	if c.names(o.differing) || o.hasAny(c.lacked) {
 		return false
 	}
@@ -58,29 +58,29 @@ func (o *origin) hasAny(names []string) bool {
 // isRefuted reports whether storage has shown an assumption to be false.
 func (o *origin) isRefuted() bool { return len(o.differing) > 0 || o.hasAny(o.lacked) }
 
-// A claim says that a vector's series stay distinct without the labels in alike, and that none of them has those in lacked.
-type claim struct{ alike, lacked []string }
+// A distinctness says that a vector's series stay distinct without the labels in alike, and that none of them has those in lacked.
+type distinctness struct{ alike, lacked []string }
 
 // names reports whether c is about any of some labels.
-func (c claim) names(labels []string) bool {
+func (c distinctness) names(labels []string) bool {
 	return overlap(c.alike, labels) || overlap(c.lacked, labels)
 }
 
 // An agreement reports whether the plan may rely on a claim. A nil one allows that for none.
-type agreement func(claim) bool
+type agreement func(distinctness) bool
 
-func (a agreement) covers(c claim) bool { return a != nil && a(c) }
+func (a agreement) covers(c distinctness) bool { return a != nil && a(c) }
 
 // except returns a for series in which some labels have been given other values.
 func (a agreement) except(rewritten []string) agreement {
-	return func(c claim) bool { return !c.names(rewritten) && a.covers(c) }
+	return func(c distinctness) bool { return !c.names(rewritten) && a.covers(c) }
 }
 
 // agreementOfUnion returns the agreement of "or". Series from its two sides that differ only in labels which matching
 // drops are in one match group, and so never share a step. Any other label may tell the sides apart, unless both lack it.
 func agreementOfUnion(matching grouping, left, right vector) agreement {
-	return func(c claim) bool {
-		ofSides := claim{lacked: slices.Clip(c.lacked)}
+	return func(c distinctness) bool {
+		ofSides := distinctness{lacked: slices.Clip(c.lacked)}
 		for _, name := range c.alike {
 			if matching.drops([]string{name}) {
 				ofSides.alike = append(ofSides.alike, name)
@@ -93,9 +93,9 @@ func agreementOfUnion(matching grouping, left, right vector) agreement {
 }
 
 // membersAgreeOn reports whether a claim holds for the series that v.members gives.
-func (v vector) membersAgreeOn(c claim) bool {
+func (v vector) membersAgreeOn(c distinctness) bool {
 	if v.nameless {
-		c = claim{slices.DeleteFunc(slices.Clone(c.alike), isMetadata), slices.DeleteFunc(slices.Clone(c.lacked), isMetadata)}
+		c = distinctness{slices.DeleteFunc(slices.Clone(c.alike), isMetadata), slices.DeleteFunc(slices.Clone(c.lacked), isMetadata)}
 	}
 	if len(c.alike)+len(c.lacked) == 0 {
 		return true
@@ -110,7 +110,7 @@ func (v vector) membersAgreeOn(c claim) bool {
 func (v vector) agreementOfGroups() agreement {
 	own := v.agreement.except(v.rewritten)
 	if v.isUnion { // groups may lack the labels that kept its sides apart
-		return func(c claim) bool { return own.covers(claim{lacked: slices.Concat(c.alike, c.lacked)}) }
+		return func(c distinctness) bool { return own.covers(distinctness{lacked: slices.Concat(c.alike, c.lacked)}) }
 	}
 	return own
 }

@@ -50,8 +50,8 @@ func orByLabels(parts []rankedPart, expr parser.Expr) []rankedPart {
 	return parts
 }
 
-// A place is what a series is listed by: its part, and what it was there.
-type place struct {
+// A listingPlace is what a series is listed by: its part, and what it was there.
+type listingPlace struct {
 	part int
 	Element
 }
@@ -64,7 +64,7 @@ func (v vector) ranked(part int, order *Order) vector {
 	v = v.onRoot()
 	v.isRanked = true
 	return v.observed(func(ev *evaluation, c column) error {
-		ev.place = place{part, order.Element(c.key, c.values)}
+		ev.place = listingPlace{part, order.Element(c.key, c.values)}
 		return nil
 	})
 }
@@ -92,7 +92,7 @@ func (v vector) observed(see func(*evaluation, column) error) vector {
 // A placeTable keeps the places of series, by their labels, while an operator sorts them.
 type placeTable struct {
 	memory *holding
-	places map[string]place
+	places map[string]listingPlace
 }
 
 // noting returns v as an input of that operator.
@@ -117,7 +117,7 @@ func (t *placeTable) around(v vector) vector {
 	v.isRanked = true
 	v.open = func(ev *evaluation, s span) columns {
 		return func(emit func(column) error) error {
-			*t = placeTable{ev.hold("the order of the series"), make(map[string]place)}
+			*t = placeTable{ev.hold("the order of the series"), make(map[string]listingPlace)}
 			defer func() {
 				t.memory.release()
 				t.places = nil
@@ -158,7 +158,7 @@ func (j *join) keepingPlaces(result vector, matching grouping, left, right vecto
 // Each series has a second point, which is its number in the answer.
 func (v vector) numbered(parts []rankedPart) vector {
 	type entry struct {
-		place
+		listingPlace
 		key    series.Key
 		points [2]float64
 	}

@@ -243,7 +243,7 @@ type evaluation struct {
 	// template has the fields that all requests to the tree share: the shards, and what to do if one is missing.
 	template stream.Request
 	// place is that of the column which a ranked vector is emitting.
-	place place
+	place listingPlace
 }
 
 func (ev *evaluation) note(note error) { ev.plan.note(note) }

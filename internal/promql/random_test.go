@@ -255,6 +255,7 @@ func difference(want, got *prometheus.Result, rounds bool) string {
 
 // Each sample lies in hundreds of ranges, so these functions carry what they know from step to step.
 func TestRangesThatOverlapWidely(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		r := rand.New(rand.NewPCG(seed, 2))

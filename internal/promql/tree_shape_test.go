@@ -60,6 +60,7 @@ func TestSumsAreExactInAnyTree(t *testing.T) {
 }
 
 func TestWorkersChangeNoResult(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	r := rand.New(rand.NewPCG(3, 4))
 	random := func(int) float64 { return r.Float64() }

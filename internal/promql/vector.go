@@ -120,7 +120,7 @@ func (v vector) distinct() vector {
 }
 
 func (v vector) isDistinct() bool {
-	return len(v.erased) == 0 || v.agreement.covers(claim{alike: v.erased})
+	return len(v.erased) == 0 || v.agreement.covers(distinctness{alike: v.erased})
 }
 
 // duplicateCheck returns a reading of v, which is a stage, that only fails if two series share their labels

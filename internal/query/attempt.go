@@ -12,8 +12,8 @@ import (
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
-// An attempt is an input's stream from one node. All its methods but poll accept nil, for no attempt.
-type attempt struct {
+// A streamAttempt is an input's stream from one node. All its methods but poll accept nil, for no streamAttempt.
+type streamAttempt struct {
 	run    *streamRun
 	input  *input
 	node   *topology.Node
@@ -35,7 +35,7 @@ type attempt struct {
 }
 
 // open asks node for the rest of the input.
-func (in *input) open(node *topology.Node) (*attempt, error) {
+func (in *input) open(node *topology.Node) (*streamAttempt, error) {
 	window, grant, err := flow.NewWindow(in.run.account, in.limits, time.Now())
 	if err != nil {
 		return nil, err
@@ -43,16 +43,16 @@ func (in *input) open(node *topology.Node) (*attempt, error) {
 	return in.openIn(window, grant, node), nil
 }
 
-func (in *input) openIn(window *flow.Window, grant flow.Grant, node *topology.Node) *attempt {
+func (in *input) openIn(window *flow.Window, grant flow.Grant, node *topology.Node) *streamAttempt {
 	r := in.run
-	a := &attempt{run: r, input: in, node: node, id: r.newStreamID(), window: window}
+	a := &streamAttempt{run: r, input: in, node: node, id: r.newStreamID(), window: window}
 	a.send(grant)
 	r.attempts[a] = struct{}{}
 	return a
 }
 
 // send opens a's stream.
-func (a *attempt) send(grant flow.Grant) {
+func (a *streamAttempt) send(grant flow.Grant) {
 	r, in := a.run, a.input
 	rest := in.afterFrame()
 	a.tier, a.shards = in.hedge.Route.Tier, rest.Shards
@@ -81,7 +81,7 @@ func (a *attempt) send(grant flow.Grant) {
 }
 
 // confirmed returns the part of the query's Confirmed that is about the attempt's shards, or nil.
-func (a *attempt) confirmed() stream.Floors {
+func (a *streamAttempt) confirmed() stream.Floors {
 	job := &a.run.req
 	if a.tier == 0 { // the shard may be one that was split off since the query began
 		return job.Confirmed.For(a.run.cfg.Topology.Snapshot().Placement(), []int{a.input.hedge.Route.Shard})
@@ -89,28 +89,28 @@ func (a *attempt) confirmed() stream.Floors {
 	return job.Confirmed.For(job.topology.Placement(), a.shards)
 }
 
-func (a *attempt) server() *topology.Node {
+func (a *streamAttempt) server() *topology.Node {
 	if a == nil {
 		return nil
 	}
 	return a.node
 }
 
-func (a *attempt) ready() <-chan struct{} {
+func (a *streamAttempt) ready() <-chan struct{} {
 	if a == nil {
 		return nil
 	}
 	return a.stream.Ready()
 }
 
-func (a *attempt) await() {
+func (a *streamAttempt) await() {
 	if a != nil {
 		a.stream.Await()
 	}
 }
 
 // endedAt returns when the stream ended, or the zero time. If its node was never reached, the move to it does not count.
-func (a *attempt) endedAt() time.Time {
+func (a *streamAttempt) endedAt() time.Time {
 	seen := a.stream.Liveness()
 	if !seen.EndedAt.IsZero() && seen.RoundTrip == 0 && !a.formerEnd.IsZero() {
 		return a.formerEnd
@@ -119,7 +119,7 @@ func (a *attempt) endedAt() time.Time {
 }
 
 // poll returns the next frame if it has come. If that frame is too large for the window, it makes room.
-func (a *attempt) poll() (transport.Frame, error) {
+func (a *streamAttempt) poll() (transport.Frame, error) {
 	frame, ok, err := a.stream.Poll()
 	if ok && a.takeLoneEdit(frame) {
 		frame, ok, err = a.stream.Poll()
@@ -132,7 +132,7 @@ func (a *attempt) poll() (transport.Frame, error) {
 
 // takeLoneEdit consumes a frame that has nothing but the stream's opening Edit. That is no delivery:
 // replicas that all open and then fail would otherwise begin the wait anew, for ever.
-func (a *attempt) takeLoneEdit(frame transport.Frame) bool {
+func (a *streamAttempt) takeLoneEdit(frame transport.Frame) bool {
 	record, rest, err := stream.Cut(frame.Bytes)
 	if err != nil || record.Kind() != stream.Edit || len(rest) > 0 {
 		return false
@@ -144,7 +144,7 @@ func (a *attempt) takeLoneEdit(frame transport.Frame) bool {
 }
 
 // probe returns the node's signs of life since the last call, and sends it a new probe.
-func (a *attempt) probe() hedge.Signs {
+func (a *streamAttempt) probe() hedge.Signs {
 	if a == nil {
 		return hedge.Signs{}
 	}
@@ -161,7 +161,7 @@ func (a *attempt) probe() hedge.Signs {
 // If it does not, the nodes below it are told directly.
 //
 // What waits for that node, here and in close, must not refer to the run, whose memory is given back meanwhile.
-func (a *attempt) drop() <-chan struct{} {
+func (a *streamAttempt) drop() <-chan struct{} {
 	delete(a.run.attempts, a)
 	ended := a.stream.Close()
 	if engine, t, node, id, tier, shards := a.run.Engine, a.run.req.topology, a.node, a.id, a.tier, a.shards; !flow.IsClosed(ended) && tier > 0 {
@@ -175,7 +175,7 @@ func (a *attempt) drop() <-chan struct{} {
 }
 
 // close drops the stream, and frees its window. A node that does not acknowledge that becomes a suspect.
-func (a *attempt) close() {
+func (a *streamAttempt) close() {
 	if a == nil {
 		return
 	}

@@ -34,7 +34,7 @@ type input struct {
 	isObsolete func() bool
 
 	hedge          *hedge.Machine
-	primary, spare *attempt               // on the nodes that hedge names
+	primary, spare *streamAttempt         // on the nodes that hedge names
 	pings          map[string]func() bool // whether each spare has answered, in this wait
 	// sawPause says that since the last frame, this server's pause may have ended a stream, and lostWork that it had delivered nothing.
 	// Then the next must outlast pauses, or work that takes longer than the time between two would never finish.

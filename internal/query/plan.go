@@ -29,7 +29,7 @@ type streamRun struct {
 	inputs     int         // that divide the account's share
 	lastFrames int         // that its data inputs have begun
 	// attempts holds every open stream from below.
-	attempts map[*attempt]struct{}
+	attempts map[*streamAttempt]struct{}
 	rollCall rollCall
 	// probedMachines has when the inputs on each machine were last probed together.
 	probedMachines map[string]time.Time
@@ -56,7 +56,7 @@ func (e *Engine) run(ctx context.Context, req streamJob, out feed.Outlet, accoun
 		return err
 	}
 	parking := feed.Parking{Review: review, Allowance: int64(2 * req.children() * flow.SteadyWindow)}
-	r := &streamRun{Engine: e, ctx: ctx, req: req, out: out, account: account, attempts: make(map[*attempt]struct{})}
+	r := &streamRun{Engine: e, ctx: ctx, req: req, out: out, account: account, attempts: make(map[*streamAttempt]struct{})}
 	r.pump, r.timer = feed.NewPump(ctx, out, account, parking), time.NewTimer(time.Hour)
 	r.timer.Stop()
 	r.began, r.relay = time.Now(), r.recentRelay()

@@ -18,7 +18,7 @@ type rollCall struct {
 	began time.Time
 	ticks int // since it began
 	// missing has the streams that have not answered yet, and what their links had heard before.
-	missing map[*attempt]uint64
+	missing map[*streamAttempt]uint64
 	// excused counts the witnesses that had ended before it. Blocks are so small that most have, and their ends say nothing of the present.
 	excused int
 }
@@ -28,7 +28,7 @@ func (r *streamRun) callRoll(now time.Time, silent *topology.Node) {
 	if now.Sub(r.rollCall.began) < rollCallGap {
 		return
 	}
-	r.rollCall = rollCall{began: now, missing: make(map[*attempt]uint64, len(r.attempts))}
+	r.rollCall = rollCall{began: now, missing: make(map[*streamAttempt]uint64, len(r.attempts))}
 	for a := range r.attempts {
 		r.rollCall.missing[a] = a.stream.Liveness().Heard
 		if a.silentSince().IsZero() {
@@ -115,7 +115,7 @@ func (r *streamRun) probeMachine(now time.Time, host string) {
 }
 
 // silentSince returns the first of the roll calls that a has left unanswered, or the zero time.
-func (a *attempt) silentSince() time.Time {
+func (a *streamAttempt) silentSince() time.Time {
 	if a.stream.Liveness().Heard != a.heardWhenCalled {
 		return time.Time{}
 	}
@@ -124,7 +124,7 @@ func (a *attempt) silentSince() time.Time {
 
 // moveBroken moves every input whose link has broken, since one has.
 func (r *streamRun) moveBroken(now time.Time) {
-	var broken []*attempt
+	var broken []*streamAttempt
 	for a := range r.attempts {
 		if a.input.hedge.State() == hedge.Flowing && a.stream.Liveness().Broken != nil {
 			broken = append(broken, a)

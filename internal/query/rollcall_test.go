@@ -26,9 +26,9 @@ func TestARollCallWaitsWhileAnswersCome(t *testing.T) {
 		defer network.Close()
 		silent := network.Open(cluster.Nodes[1], nil, flow.Grant{})
 		defer silent.Close()
-		r := &streamRun{Engine: &Engine{health: hedge.NewHealth(nil)}, attempts: make(map[*attempt]struct{})}
+		r := &streamRun{Engine: &Engine{health: hedge.NewHealth(nil)}, attempts: make(map[*streamAttempt]struct{})}
 		for range 1000 {
-			r.attempts[&attempt{node: cluster.Nodes[1], stream: silent, input: &input{hedge: new(hedge.Machine)}}] = struct{}{}
+			r.attempts[&streamAttempt{node: cluster.Nodes[1], stream: silent, input: &input{hedge: new(hedge.Machine)}}] = struct{}{}
 		}
 
 		r.callRoll(time.Now(), cluster.Nodes[1])

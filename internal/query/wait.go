@@ -133,7 +133,7 @@ func (in *input) hangUp() {
 }
 
 // poll passes whatever has come from a to the machine.
-func (in *input) poll(a *attempt) error {
+func (in *input) poll(a *streamAttempt) error {
 	frame, err := a.poll()
 	if frame.Buffer != nil || errors.Is(err, io.EOF) {
 		return in.accept(a, frame)
@@ -183,18 +183,18 @@ func (r *streamRun) reopenUnheard() {
 }
 
 // noteLoss records that this server's pause may have ended a.
-func (in *input) noteLoss(a *attempt) {
+func (in *input) noteLoss(a *streamAttempt) {
 	in.sawPause, in.lostWork = true, in.lostWork || a.id != in.streamID
 }
 
 // reopen restarts a stream that this server's pause has ended.
-func (in *input) reopen(a *attempt) {
+func (in *input) reopen(a *streamAttempt) {
 	in.noteLoss(a)
 	in.restart(a)
 }
 
 // restart gives a's place and window to a new stream from the same node.
-func (in *input) restart(a *attempt) {
+func (in *input) restart(a *streamAttempt) {
 	a.drop()
 	if again := in.openIn(a.window, a.window.Restart(in.heldBytes()), a.node); a == in.primary {
 		in.primary = again
@@ -204,7 +204,7 @@ func (in *input) restart(a *attempt) {
 }
 
 // accept takes a's frame. A frame without a buffer is the end of the stream.
-func (in *input) accept(a *attempt, frame transport.Frame) error {
+func (in *input) accept(a *streamAttempt, frame transport.Frame) error {
 	in.hedge.Delivered(time.Now(), a.node, frame.Starved, a.stream.LinkBytes())
 	if a.id != in.streamID {
 		in.streamID, in.standing = a.id, a.standing

@@ -1,5 +1,14 @@
 // Package storage serves one replica's series to the tree: the written ones and
 // the generated ones, as one sorted stream.
+//
+// A [Server] answers each stream that a leaf opens. It keeps nothing of a stream but its cursor, so it can close a scan
+// whose reader is slow, and open it again later.
+//
+// For example, a request for {plan="p07"} becomes a scan of the replica's store and a scan of the generator, whose
+// records are merged by key and pumped to the leaf.
+//
+// The packages below this one make up the storage node. Start with replica for the log, store for the disk, and
+// clustermap for what all nodes must agree on.
 package storage
 
 import (

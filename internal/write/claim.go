@@ -10,22 +10,22 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// A claim is the scope of a lease, ready to be compared with others.
-type claim struct {
+// A leaseScope is the scope of a lease, ready to be compared with others.
+type leaseScope struct {
 	scope  wire.Scope
 	filter selector.Filter
 	keys   map[string]bool
 	bytes  int
 }
 
-func claimOf(scope wire.Scope) claim {
-	c := claim{scope: scope, keys: make(map[string]bool, len(scope.Keys)), bytes: weightOf(scope)}
+func claimOf(scope wire.Scope) leaseScope {
+	c := leaseScope{scope: scope, keys: make(map[string]bool, len(scope.Keys)), bytes: weightOf(scope)}
 	for _, key := range scope.Keys {
 		c.keys[string(key)] = true
 	}
 	var err error
 	if c.filter, err = selector.Compile(withoutPatterns(scope.Selectors)); err != nil || len(scope.Selectors)+len(scope.Keys) == 0 {
-		return claim{bytes: maxLeasedBytes} // it runs alone
+		return leaseScope{bytes: maxLeasedBytes} // it runs alone
 	}
 	return c
 }
@@ -52,11 +52,11 @@ func weightOf(scope wire.Scope) (bytes int) {
 }
 
 // mayMeet reports whether some sample could be in both.
-func (c claim) mayMeet(other claim) bool {
+func (c leaseScope) mayMeet(other leaseScope) bool {
 	if c.scope.End < other.scope.Start || other.scope.End < c.scope.Start {
 		return false
 	}
 	return !c.filter.Excludes(other.filter) || slices.ContainsFunc(c.scope.Keys, other.has) || slices.ContainsFunc(other.scope.Keys, c.filter.Matches)
 }
 
-func (c claim) has(key series.Key) bool { return c.keys[string(key)] || c.filter.Matches(key) }
+func (c leaseScope) has(key series.Key) bool { return c.keys[string(key)] || c.filter.Matches(key) }

@@ -19,4 +19,20 @@
 //   - A call got no answer, and a deletion has reached the shard since, which a retry might undo.
 //
 // When the server's own link is full, new requests stand in line before any part is sent, and fail after 15 s there.
+//
+// # Gathering
+//
+// A busy server sends each shard one call a period, which is 0.56 ms for each shard of the cluster, and 450 ms at most.
+// All busy servers call a shard at the same moment of the period, so that one round of syncs serves them all. A call
+// names each series by a hash, and the leader asks for the labels of those that it does not know.
+//
+// # Late and repeated samples
+//
+// Retries, backfills and the second sender of a pair bring samples that the leader must compare with the saved ones,
+// bit for bit. It compares an ordinary call only with its memory.
+//
+// Samples that need its files come back to the server, and join a second queue, with up to eight calls at a time. The
+// leader reads for one second for each such call. Those that need the archive go on to a third.
+//
+// So live requests never wait for a disk, and a file that is slow or damaged holds up only the requests that need it.
 package write

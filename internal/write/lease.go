@@ -32,7 +32,7 @@ type leaseLine struct {
 
 type lease struct {
 	holder uint64
-	claim  claim
+	claim  leaseScope
 	expiry *time.Timer
 	ended  chan struct{}
 	// follows has the ends of the earlier leases that are in its way.

@@ -1,4 +1,13 @@
 // Package cache keeps immutable values in the memory that a ledger has idle.
+//
+// A [Cache] only borrows its memory, and drops all its values when a request needs that. So it never makes a request
+// wait or fail, and a caller must always be able to compute a value again:
+//
+//	page, found := pages.Get(id)
+//	if !found {
+//		page = read(id)
+//		pages.Put(id, page, len(page))
+//	}
 package cache
 
 import (

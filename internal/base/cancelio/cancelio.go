@@ -2,6 +2,8 @@
 //
 // Standard input and output take no deadline, so the call itself goes on, and keeps its buffer.
 // That suits only a command which is about to exit.
+//
+//	_, err := io.Copy(cancelio.Writer(ctx, os.Stdout), result)
 package cancelio
 
 import (

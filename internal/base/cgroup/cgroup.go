@@ -2,6 +2,11 @@
 // groups, v1 or v2. It makes groups only below the caller's own, so whatever
 // limits the caller has still hold for the processes that it starts. It also
 // finds the group by which the scheduler ranks a process.
+//
+// A branch holds only other groups, as cgroup v2 demands, and a capped group holds one node:
+//
+//	err := branch.CreateBranch()
+//	err = branch.Child("leaf-0").CreateCapped(2 << 30)
 package cgroup
 
 import (

@@ -1,6 +1,8 @@
 // Package crc derives one CRC-32C from two others, without reading the data again, as zlib's crc32_combine does.
 //
 // A CRC is a remainder of polynomials, and each further byte multiplies that of the bytes before it by x^8.
+//
+//	whole := crc.Join(ofFront, ofTail, int64(len(tail)))
 package crc
 
 import "hash/crc32"

@@ -3,6 +3,12 @@
 // Writing is the one step of an export that can't be spread over cores. Through
 // the cache it costs the writer more time than the disk needs, most of all on a
 // virtual machine, where the first touch of each page is slow.
+//
+// Writes go on in the background, so a failure is reported by a later call, and nothing is durable before Commit:
+//
+//	file, err := queue.Create(path)
+//	_, err = file.Write(block)
+//	err = file.Commit()
 package direct
 
 import (

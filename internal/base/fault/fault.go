@@ -1,4 +1,10 @@
 // Package fault defines the errors that cross process borders with their cause intact.
+//
+// An [Error] has a [Code], which decides its HTTP status and whether another node is tried. It may also have a
+// [Reason], for callers that act on one particular failure. Both travel with it, so no code decides by a message, and
+// messages may be reworded. A message is always safe to print on a terminal.
+//
+//	return fault.New(fault.BadRequest, "the step %q is no duration", text)
 package fault
 
 import (

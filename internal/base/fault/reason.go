@@ -28,6 +28,8 @@ const (
 	Upgrading Reason = "upgrading"
 	// MapWaits means that the placers have no quorum.
 	MapWaits Reason = "map_waits"
+	// FirstPlacerWaits means that the placer which leads has failed a round, so that it is no use to ask the others.
+	FirstPlacerWaits Reason = "first_placer_waits"
 	// NoMap means that the map waits to be founded, and that most storage nodes know of none.
 	NoMap Reason = "no_map"
 	// Overtaken means that a placer has promised a later round.

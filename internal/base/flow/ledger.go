@@ -1,5 +1,3 @@
-// Package flow accounts for memory: a ledger for each process, and windows of
-// credit that draw on it.
 package flow
 
 import (

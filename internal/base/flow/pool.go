@@ -80,7 +80,7 @@ const headroomShare = 12
 // A pool is the state of a Pool, under its ledger's lock.
 type pool struct {
 	own, limit, used int64
-	queue            []*claim // in order of arrival
+	queue            []*memoryClaim // in order of arrival
 	// isBlocked says that a claim in the queue does not fit.
 	isBlocked bool
 }

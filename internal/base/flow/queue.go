@@ -15,8 +15,8 @@ const (
 	absence = 3 * time.Second
 )
 
-// A claim is a request's wish for memory, in its pool's queue.
-type claim struct {
+// A memoryClaim is a request's wish for memory, in its pool's queue.
+type memoryClaim struct {
 	pool    Pool
 	bytes   int64
 	arrival int64
@@ -60,7 +60,7 @@ func (l *Ledger) claim(ticket *Ticket, pool Pool, bytes int64, wait func(<-chan 
 		l.add(pool, bytes)
 		return memory, nil
 	}
-	c := &claim{pool: pool, bytes: bytes, arrival: ticket.arrival, decided: make(chan struct{})}
+	c := &memoryClaim{pool: pool, bytes: bytes, arrival: ticket.arrival, decided: make(chan struct{})}
 	l.enqueue(c)
 	l.mu.Unlock()
 	willRetry := wait(c.decided)
@@ -81,7 +81,7 @@ func (l *Ledger) claim(ticket *Ticket, pool Pool, bytes int64, wait func(<-chan 
 }
 
 // enqueue puts a claim in its place, and admits it if it can.
-func (l *Ledger) enqueue(c *claim) {
+func (l *Ledger) enqueue(c *memoryClaim) {
 	p := &l.pools[c.pool]
 	at := len(p.queue)
 	for at > 0 && p.queue[at-1].arrival >= c.arrival {
@@ -100,7 +100,7 @@ func (l *Ledger) enqueue(c *claim) {
 	}
 }
 
-func (l *Ledger) withdraw(c *claim) {
+func (l *Ledger) withdraw(c *memoryClaim) {
 	p := &l.pools[c.pool]
 	if i := slices.Index(p.queue, c); i >= 0 {
 		p.queue = slices.Delete(p.queue, i, i+1)

@@ -1,5 +1,9 @@
 // Package huge puts large tables in huge pages. A random read then needs no walk of the page
 // tables, which in a virtual machine costs about as much as the cache miss itself.
+//
+// The elements must have no pointers:
+//
+//	slots := huge.Make[uint64](1 << 24)
 package huge
 
 import "unsafe"

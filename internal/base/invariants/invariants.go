@@ -1,4 +1,7 @@
 // Package invariants turns on checks that are too costly for production.
+//
+// They run only in tests, and never change what correct code does. For example, a source calls [Poison] on the record
+// that it lent last, so that a caller which has kept those bytes reads garbage and fails its test.
 package invariants
 
 import "testing"

@@ -1,4 +1,9 @@
 // Package logqueue keeps a log whose disk or reader hangs from stopping the process that writes it.
+//
+// Lines keep their order, and the queue is bounded. Lines that do not fit are dropped and counted, and the count is
+// reported once the log has caught up:
+//
+//	out := logqueue.New(os.Stderr, func(lines int) { log.Warn("lines were dropped", "count", lines) })
 package logqueue
 
 import (

@@ -1,4 +1,10 @@
 // Package memo remembers a bounded number of small answers.
+//
+// A [Map] may drop any answer at any time, so its caller must be able to work one out again:
+//
+//	if answer, found := answers.Get(question); found {
+//		return answer
+//	}
 package memo
 
 import (

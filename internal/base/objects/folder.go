@@ -1,4 +1,9 @@
 // Package objects gives a folder on a disk and a prefix in a bucket one interface.
+//
+// Backups and tables use a [Folder], and so work alike in both places. Names are relative and use slashes, and whatever
+// a method has written is durable when it returns.
+//
+//	folder, err := objects.OpenDisk("/mnt/backup") // or objects.InBucket(bucket, location)
 package objects
 
 import (

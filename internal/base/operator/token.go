@@ -1,5 +1,3 @@
-// Package operator tells the operator of a cluster without credentials from everybody else who reaches its ports.
-// Through a proxy or a tunnel those come from loopback too, so the proof is a token in a file that only the nodes' user can read.
 package operator
 
 import (

@@ -1,6 +1,13 @@
 // Package ordered lets workers prepare output side by side, and write it in the
 // order in which they took their input. Nothing queues between them, so memory
 // is bounded by their number.
+//
+// A worker takes its turn under the same lock as its input, and must finish the turn or end the context of those behind
+// it:
+//
+//	input, turn := next(), line.Take() // under a lock
+//	block := encode(input)
+//	err := turn.Finish(ctx, func() error { return write(block) })
 package ordered
 
 import (

@@ -1,5 +1,8 @@
 // Package ospath reads paths as the operating system does. Package filepath removes
 // ".." by text, and so names another place if a symbolic link comes before it.
+//
+// For example, if "run" is a link to /data/sluice/run, then [Abs] of "run/../disk" is /data/sluice/disk, and not
+// ./disk. A path that it returns is safe to join and split by text.
 package ospath
 
 import (

@@ -1,4 +1,10 @@
 // Package outcome lists what a command was asked for, so that it succeeds only if each item is known to be done.
+//
+// An item counts as failed until it is ended, so work that is forgotten cannot pass for success:
+//
+//	item := asked.Ask("restore of 2027-01-03")
+//	item.End(restore(day))
+//	return asked.Err()
 package outcome
 
 import (

@@ -1,4 +1,7 @@
 // Package pagecache keeps a large output from passing through all of a machine's memory.
+//
+// It changes no data, and makes nothing durable. For example, an export calls [Release] on its file now and then, so
+// that its writes reuse the same few pages.
 package pagecache
 
 import "os"

@@ -6,6 +6,10 @@
 //
 // But the monitor also preempts long work, and reads the network meanwhile. So
 // whoever may compute for long without a system call must call [KeepMonitorAwake] now and then.
+//
+// Every fast path here has the ordinary call as its fallback, so only speed depends on it:
+//
+//	conn := quiet.Wrap(accepted)
 package quiet
 
 import (

@@ -2,6 +2,9 @@
 //
 // A request takes as long as reading ten thousand local chunks. So a Batch learns of many blocks before it fetches
 // any, and then asks for all at once. A Sequence is for a job that reads an object from front to back.
+//
+// For example, a scan of a year of archived days goes through its series twice. Between [Batch.Plan] and [Batch.Fetch]
+// it only notes the blocks that it misses, and the second time it reads them. A batch takes its memory from the ledger.
 package remote
 
 import (

@@ -1,5 +1,11 @@
 // Package reuse keeps what a request has finished with for the next one. A node with a small heap would
 // otherwise collect garbage after every few requests.
+//
+// Idle values count as garbage, so they need no place in a budget. A value comes back as it was put, and its taker must
+// reset it:
+//
+//	buffers := pool.Take()
+//	defer pool.Put(buffers)
 package reuse
 
 import (

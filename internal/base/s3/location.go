@@ -2,6 +2,12 @@
 //
 // A Bucket has the credentials. A Writer needs none: it sends each part of an
 // upload with a Signature that the holder of the Bucket has made for just that part.
+//
+// A Bucket's methods retry by themselves, so a call that fails may still have taken effect. Callers must therefore be
+// safe against late and repeated requests.
+//
+//	at, err := s3.Parse("s3://lake/night")
+//	bucket, err := s3.Open(ctx, at.Bucket, link)
 package s3
 
 import (

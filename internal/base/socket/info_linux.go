@@ -47,6 +47,15 @@ func RetransmitSooner(conn net.Conn) {
 	})
 }
 
+// LimitBackoff makes TCP try again every second, so that a connection goes on as soon as a cut has ended. Otherwise it may
+// stay silent for as long again as the cut has lasted. TCP then gives up after 15 s without an acknowledgement.
+// Kernels before 6.15 keep their default.
+func LimitBackoff(conn net.Conn) {
+	control(conn, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(time.Second.Milliseconds()))
+	})
+}
+
 // SkipLocalPacing gives a connection within one machine the congestion control that every kernel has, and that does not pace.
 // There is no path to measure there. BBR would still hold bursts back, and a small query would wait behind them.
 func SkipLocalPacing(conn net.Conn) {

@@ -22,6 +22,9 @@ func RoundTrip(net.Conn) time.Duration { return 0 }
 // RetransmitSooner is possible only on Linux.
 func RetransmitSooner(net.Conn) {}
 
+// LimitBackoff is possible only on Linux.
+func LimitBackoff(net.Conn) {}
+
 // SkipLocalPacing does nothing: only Linux lets a socket choose.
 func SkipLocalPacing(net.Conn) {}
 

@@ -1,5 +1,8 @@
 // Package socket caps what the kernel holds for a connection, which counts against
 // the process's memory. Its functions do nothing to a closed or a simulated one.
+//
+// It also has what else only the kernel knows of a connection. For example, a server that has been frozen calls
+// [HasHungUp] before it carries out a request whose client may have left long ago.
 package socket
 
 import (

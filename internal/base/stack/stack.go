@@ -1,4 +1,7 @@
 // Package stack spares short-lived goroutines the growth of their stacks.
+//
+// It affects only speed. For example, the goroutine of a stream calls [Grow] first, while its stack is still empty and
+// cheap to copy.
 package stack
 
 // Grow gives a new goroutine the 16 KiB of stack that a stream comes to need. Otherwise the runtime doubles

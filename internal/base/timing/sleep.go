@@ -1,4 +1,9 @@
 // Package timing has a sleep that a context can cut short, the pauses between retries, and a watch for a frozen process.
+//
+// A [Backoff] doubles its pause from Min up to Max:
+//
+//	pauses := timing.Backoff{Min: 10 * time.Millisecond, Max: time.Second}
+//	next := pauses.Next()
 package timing
 
 import (

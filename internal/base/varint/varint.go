@@ -2,6 +2,14 @@
 //
 // The library takes a byte at a time. A live sample is three varints whose lengths the
 // processor cannot predict, and each replica reads or writes them several times.
+//
+// The bytes are the same as the library's. A [Reader] trusts no input, and returns zeros after a failure, so its caller
+// checks only once:
+//
+//	count, first := r.Uvarint(), r.Varint()
+//	if r.Failed {
+//		return errMalformed
+//	}
 package varint
 
 import (

@@ -1,5 +1,10 @@
 // Package apitest serves the real export endpoints from series in memory, with
 // faults on demand, for the tests of everything between the root and the user.
+//
+// Expected totals come straight from the checksum's definition, and never from the code under test:
+//
+//	data := apitest.Generate(1000, 60)
+//	want := data.Totals()
 package apitest
 
 import (

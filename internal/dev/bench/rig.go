@@ -1,5 +1,8 @@
 // Package bench measures a cluster of real processes. Each scenario checks every
 // answer that it times, and returns an error instead of figures if one is wrong.
+//
+// For example, the scenario [Night] takes a [Rig] from [Open], which starts the cluster and loads its data unless the
+// folder has it already. docs/benchmark.md lists the scenarios and their flags.
 package bench
 
 import (

@@ -1,4 +1,9 @@
 // Package browser drives headless Chromium for tests of pages.
+//
+// The browser reaches only this machine, and the first action that fails ends the test:
+//
+//	tab := browser.Open(t)
+//	tab.Shows("leaf-0")
 package browser
 
 import (

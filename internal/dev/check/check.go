@@ -1,5 +1,3 @@
-// Package check holds a cluster to the manual's promises, from outside. It puts the cluster under load and faults, records
-// what clients send and get back, and judges each answer by that record. It imports nothing of the product.
 package check
 
 import (
@@ -65,7 +63,7 @@ type checker struct {
 	cfg     Config
 	history *slog.Logger
 	tally   *record.Tally
-	http    *http.Client
+	api     api
 	lab     *lab.Lab // nil on someone else's cluster
 	bucket  *bucket  // nil without one
 	zone    *time.Location
@@ -112,7 +110,7 @@ func Run(ctx context.Context, cfg Config) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	c := &checker{cfg: cfg, history: slog.New(slog.NewJSONHandler(file, nil)), http: client, began: time.Now()}
+	c := &checker{cfg: cfg, history: slog.New(slog.NewJSONHandler(file, nil)), api: api{client, cfg.Token}, began: time.Now()}
 	c.zone, c.bucket = location, store
 	c.tally = record.NewTally(c.history)
 	c.run, c.now = fmt.Sprint(cfg.Seed, "-", c.began.UnixNano()), c.began.Truncate(time.Minute).UnixMilli()

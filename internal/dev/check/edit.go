@@ -105,7 +105,7 @@ func (e *editor) refresh(ctx context.Context, server string, s *record.Edited, f
 	var ids []string
 	q := e.query()
 	q.Start, q.End = s.Times[first]-hour, s.Times[end]-1
-	err := e.postListing(ctx, server+"/api/v1/label/id/values", q, &ids)
+	err := e.api.postListing(ctx, server+"/api/v1/label/id/values", q, &ids)
 	if err == nil {
 		s.JudgeListed(name, first, end, slices.Contains(ids, id))
 		e.tally.Count("editors' dashboards", 1)
@@ -209,11 +209,11 @@ func (e *editor) send(ctx context.Context, r *rand.Rand, server string, req requ
 	if e.withdrawer != nil {
 		return e.withdrawer.send(ctx, r, server, req)
 	}
-	answer = e.postWrite(ctx, server+req.path, req.header, req.body)
+	answer = e.api.postWrite(ctx, server+req.path, req.header, req.body)
 	server = pick(r, e.servers) // which issues any further ticket itself, so that no partition can void it
 	for tickets := 0; answer.status == http.StatusPreconditionRequired && answer.ticket != "" && tickets < maxTickets; tickets++ {
 		req.header.Set("X-Sluice-Ticket", answer.ticket)
-		answer = e.postWrite(ctx, server+req.path, req.header, req.body)
+		answer = e.api.postWrite(ctx, server+req.path, req.header, req.body)
 	}
 	return answer, false
 }
@@ -221,7 +221,7 @@ func (e *editor) send(ctx context.Context, r *rand.Rand, server string, req requ
 // requireAdmin fails if a server refuses the editors' requests for their token. It deletes nothing that exists.
 func (c *checker) requireAdmin(ctx context.Context) error {
 	req := deletion((&editor{checker: c, name: "none"}).query())
-	answer := c.postWrite(ctx, c.roots[0]+req.path, req.header, req.body)
+	answer := c.api.postWrite(ctx, c.roots[0]+req.path, req.header, req.body)
 	if answer.status == http.StatusUnauthorized || answer.status == http.StatusForbidden {
 		return fmt.Errorf("the run deletes its own series, so it needs the admin token: %s", answer.text)
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -77,7 +76,7 @@ func (c *checker) consume(name string, body io.Reader, take func(wire.Series)) (
 
 // fetch runs an export over HTTP, at no more than so many bytes a second unless that is 0, and judges how it ends.
 func (c *checker) fetch(ctx context.Context, name, server string, q wire.Query, rate int, take func(wire.Series)) outcome {
-	response, err := c.postQuery(ctx, server+"/api/v1/export", q)
+	response, err := c.api.postQuery(ctx, server+"/api/v1/export", q)
 	if err != nil {
 		return outcome{err: err}
 	}
@@ -93,11 +92,6 @@ func (c *checker) fetch(ctx context.Context, name, server string, q wire.Query, 
 		c.tally.Require(record.Gaps, len(o.failure.Shards) > 0, "%s names no shard: %v", name, o)
 	}
 	return o
-}
-
-func (c *checker) postQuery(ctx context.Context, url string, q wire.Query) (*http.Response, error) {
-	header := http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}
-	return c.post(ctx, url, header, strings.NewReader(q.Form().Encode()))
 }
 
 type throttled struct {

@@ -42,7 +42,7 @@ func TestEndings(t *testing.T) {
 				}
 			}))
 			defer server.Close()
-			c := &checker{http: server.Client(), tally: record.NewTally(slog.New(slog.DiscardHandler))}
+			c := &checker{api: api{client: server.Client()}, tally: record.NewTally(slog.New(slog.DiscardHandler))}
 			c.fetch(t.Context(), "test", server.URL, wire.Query{}, 0, func(wire.Series) {})
 			if v := c.tally.Verdict(record.Explicit); (v.Violations > 0) != tc.wrong {
 				t.Errorf("got the violations %q, want any: %t", v.Examples, tc.wrong)

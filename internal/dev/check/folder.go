@@ -24,8 +24,8 @@ import (
 
 const manifestName = "_manifest.json"
 
-// A place is a folder of Parquet files, to which several runs of `sluice export` write.
-type place struct {
+// An exportFolder is a folder of Parquet files, to which several runs of `sluice export` write.
+type exportFolder struct {
 	*checker
 	out    string
 	audits map[int64]*record.Audit // by the end of the range, from before the first run that asked for it
@@ -35,12 +35,12 @@ type place struct {
 	earlier   bool          // an export from before those must have stayed, unless one of them has replaced it
 }
 
-func (c *checker) newPlace(out string) *place {
-	return &place{checker: c, out: out, audits: map[int64]*record.Audit{}}
+func (c *checker) newPlace(out string) *exportFolder {
+	return &exportFolder{checker: c, out: out, audits: map[int64]*record.Audit{}}
 }
 
 // question returns a query that the manifest's range tells from the place's others.
-func (p *place) question(r *rand.Rand, like wire.Query) wire.Query {
+func (p *exportFolder) question(r *rand.Rand, like wire.Query) wire.Query {
 	q := like
 	q.Partial, q.ShardWait = false, 0
 	q.End -= r.Int64N(hour)
@@ -54,7 +54,7 @@ func (p *place) question(r *rand.Rand, like wire.Query) wire.Query {
 	return q
 }
 
-func (p *place) flags(r *rand.Rand, q wire.Query) []string {
+func (p *exportFolder) flags(r *rand.Rand, q wire.Query) []string {
 	flags := append(q.Flags(), "--out", p.out, "--resume", "--min-series=0")
 	if longest := slices.Max(slices.Collect(maps.Keys(p.audits))) - q.Start; 4*(q.End-q.Start) <= 3*longest {
 		flags = append(flags, "--overwrite") // or it could not replace that much longer export
@@ -68,7 +68,7 @@ func (p *place) flags(r *rand.Rand, q wire.Query) []string {
 	return flags
 }
 
-func (p *place) note(o outcome) {
+func (p *exportFolder) note(o outcome) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if o.trailer != nil {
@@ -77,12 +77,12 @@ func (p *place) note(o outcome) {
 }
 
 // runAlone makes an export that nothing but the cluster's faults disturbs.
-func (p *place) runAlone(ctx context.Context, r *rand.Rand, q wire.Query) {
+func (p *exportFolder) runAlone(ctx context.Context, r *rand.Rand, q wire.Query) {
 	p.note(p.runExport(ctx, r, p.flags(r, q), discard))
 }
 
 // runKilled kills an export at any stage, and resumes it.
-func (p *place) runKilled(ctx context.Context, r *rand.Rand, q wire.Query) {
+func (p *exportFolder) runKilled(ctx context.Context, r *rand.Rand, q wire.Query) {
 	if r.IntN(3) == 0 {
 		short, kill := context.WithTimeout(ctx, anyStage(r))
 		defer kill()
@@ -99,7 +99,7 @@ func (p *place) runKilled(ctx context.Context, r *rand.Rand, q wire.Query) {
 }
 
 // runTerminated sends an export SIGTERM, at which it saves its work.
-func (p *place) runTerminated(ctx context.Context, r *rand.Rand, q wire.Query) {
+func (p *exportFolder) runTerminated(ctx context.Context, r *rand.Rand, q wire.Query) {
 	short, terminate := context.WithTimeout(ctx, anyStage(r))
 	defer terminate()
 	cmd := p.command(short, slices.Concat([]string{"export"}, p.flags(r, q), serverFlags(r, p.roots))...)
@@ -109,7 +109,7 @@ func (p *place) runTerminated(ctx context.Context, r *rand.Rand, q wire.Query) {
 }
 
 // runRivals starts a second export while the first is at any stage. It may freeze the first until the second has ended.
-func (p *place) runRivals(ctx context.Context, r *rand.Rand, first, second wire.Query, freeze bool) {
+func (p *exportFolder) runRivals(ctx context.Context, r *rand.Rand, first, second wire.Query, freeze bool) {
 	p.note(p.superviseExport(ctx, r, p.flags(r, first), func(process *os.Process, _ io.Reader) {
 		if lab.Sleep(ctx, anyStage(r)); freeze {
 			_ = process.Signal(syscall.SIGSTOP) // it may have ended
@@ -152,7 +152,7 @@ func (c *checker) bucketExport(ctx context.Context, r *rand.Rand) {
 }
 
 // judge takes the place's files once all runs have ended. Those that the manifest names must be one whole export.
-func (p *place) judge(ctx context.Context, kind string, files map[string][]byte, err error) {
+func (p *exportFolder) judge(ctx context.Context, kind string, files map[string][]byte, err error) {
 	if ctx.Err() != nil {
 		return
 	}

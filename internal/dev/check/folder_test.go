@@ -31,19 +31,21 @@ func TestFoldersAreJudged(t *testing.T) {
 	saved := wire.Series{Labels: wire.Labels{{Name: "a", Value: "b"}}, Samples: []wire.Sample{{Time: 1, Bits: 7}, {Time: 2, Bits: wire.Stale}}}
 	short := parquetFile(t, wire.Series{Labels: saved.Labels, Samples: saved.Samples[:1]})
 	for name, test := range map[string]struct {
-		plant  func(*place, folder)
+		plant  func(*exportFolder, folder)
 		broken record.Promise
 	}{
-		"whole":                  {func(*place, folder) {}, ""},
-		"never published":        {func(p *place, f folder) { p.published = nil; clear(f) }, ""},
-		"no manifest":            {func(_ *place, f folder) { delete(f, "_manifest.json") }, record.Published},
-		"an earlier export gone": {func(p *place, f folder) { p.published, p.earlier = nil, true; clear(f) }, record.Published},
-		"a loser's manifest":     {func(p *place, _ folder) { p.published[0].Samples++ }, record.Published},
-		"a file missing":         {func(_ *place, f folder) { delete(f, "1.parquet") }, record.Published},
-		"a file too many":        {func(_ *place, f folder) { f["2.parquet"] = short }, record.Published},
-		"a commit that failed":   {func(p *place, f folder) { p.published, f["incomplete-a.parquet"], f["part.parquet"] = nil, nil, short }, ""},
-		"a guard after exit 0":   {func(_ *place, f folder) { f["incomplete-a.parquet"] = nil }, record.Published},
-		"a sample missing":       {func(_ *place, f folder) { f["1.parquet"] = short }, record.Kept},
+		"whole":                  {func(*exportFolder, folder) {}, ""},
+		"never published":        {func(p *exportFolder, f folder) { p.published = nil; clear(f) }, ""},
+		"no manifest":            {func(_ *exportFolder, f folder) { delete(f, "_manifest.json") }, record.Published},
+		"an earlier export gone": {func(p *exportFolder, f folder) { p.published, p.earlier = nil, true; clear(f) }, record.Published},
+		"a loser's manifest":     {func(p *exportFolder, _ folder) { p.published[0].Samples++ }, record.Published},
+		"a file missing":         {func(_ *exportFolder, f folder) { delete(f, "1.parquet") }, record.Published},
+		"a file too many":        {func(_ *exportFolder, f folder) { f["2.parquet"] = short }, record.Published},
+		"a commit that failed": {func(p *exportFolder, f folder) {
+			p.published, f["incomplete-a.parquet"], f["part.parquet"] = nil, nil, short
+		}, ""},
+		"a guard after exit 0": {func(_ *exportFolder, f folder) { f["incomplete-a.parquet"] = nil }, record.Published},
+		"a sample missing":     {func(_ *exportFolder, f folder) { f["1.parquet"] = short }, record.Kept},
 	} {
 		c := &checker{tally: record.NewTally(slog.New(slog.DiscardHandler))}
 		c.record = record.New(c.tally, []*record.Series{record.Given(saved)})

@@ -38,7 +38,7 @@ func (c *checker) eachShard(ctx context.Context, queries ...wire.Query) (parts [
 	attempts := 0
 	err := c.persist(ctx, "counting the shards", func(ctx context.Context) outcome {
 		attempts++
-		response, err := c.request(ctx, http.MethodGet, c.roots[attempts%len(c.roots)]+"/api/v1/export/shards", http.Header{}, nil)
+		response, err := c.api.request(ctx, http.MethodGet, c.roots[attempts%len(c.roots)]+"/api/v1/export/shards", http.Header{}, nil)
 		if err != nil {
 			return outcome{err: err}
 		}

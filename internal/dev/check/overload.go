@@ -41,27 +41,27 @@ func (c *checker) costly() wire.Query {
 	return q
 }
 
-// An attempt is how a server met a request for an export.
-type attempt struct {
+// An exportAttempt is how a server met a request for an export.
+type exportAttempt struct {
 	Status int
 	Took   time.Duration
 	Reason string
 	hangUp func() // frees the room of one that was served
 }
 
-func (a attempt) String() string {
+func (a exportAttempt) String() string {
 	return fmt.Sprint(a.Status, " after ", a.Took.Round(time.Millisecond))
 }
 
-func (a attempt) served() bool { return a.Status == http.StatusOK }
+func (a exportAttempt) served() bool { return a.Status == http.StatusOK }
 
-func (a attempt) queued() bool {
+func (a exportAttempt) queued() bool {
 	return a.Status == http.StatusTooManyRequests && a.Took >= queueTime*5/6
 }
 
 // occupy asks for an export, and reads none of it. A full server first tries a new query as a small one,
 // and refuses it as soon as it proves large, so such a refusal is followed by one retry.
-func (c *checker) occupy(ctx context.Context, server string, q wire.Query) attempt {
+func (c *checker) occupy(ctx context.Context, server string, q wire.Query) exportAttempt {
 	a := c.attempt(ctx, server, q)
 	if a.Status == http.StatusTooManyRequests && !a.queued() {
 		return c.attempt(ctx, server, q)
@@ -69,13 +69,13 @@ func (c *checker) occupy(ctx context.Context, server string, q wire.Query) attem
 	return a
 }
 
-func (c *checker) attempt(ctx context.Context, server string, q wire.Query) attempt {
+func (c *checker) attempt(ctx context.Context, server string, q wire.Query) exportAttempt {
 	began := time.Now()
-	response, err := c.postQuery(ctx, server+"/api/v1/export", q) //nolint:bodyclose // hangUp does
+	response, err := c.api.postQuery(ctx, server+"/api/v1/export", q) //nolint:bodyclose // hangUp does
 	if err != nil {
-		return attempt{Reason: err.Error()}
+		return exportAttempt{Reason: err.Error()}
 	}
-	a := attempt{Status: response.StatusCode, Took: time.Since(began), hangUp: func() { response.Body.Close() }}
+	a := exportAttempt{Status: response.StatusCode, Took: time.Since(began), hangUp: func() { response.Body.Close() }}
 	if !a.served() {
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, 400)) // only for the history
 		a.Reason = string(reason)
@@ -89,7 +89,7 @@ func (c *checker) attempt(ctx context.Context, server string, q wire.Query) atte
 func (c *checker) checkPlace(ctx context.Context, server string, q wire.Query) {
 	ctx, hangUp := context.WithTimeout(ctx, c.cfg.Patience)
 	defer hangUp()
-	var holders []attempt
+	var holders []exportAttempt
 	first := c.occupy(ctx, server, q)
 	for ; first.served() && len(holders) < maxHolders; first = c.occupy(ctx, server, q) {
 		holders = append(holders, first)
@@ -101,7 +101,7 @@ func (c *checker) checkPlace(ctx context.Context, server string, q wire.Query) {
 		return
 	}
 
-	attempts := make([]attempt, 1+newcomers) // the first is the refused request's
+	attempts := make([]exportAttempt, 1+newcomers) // the first is the refused request's
 	full, roomTaken := context.WithCancel(ctx)
 	defer roomTaken()
 	var waiting sync.WaitGroup
@@ -130,9 +130,9 @@ func (c *checker) checkPlace(ctx context.Context, server string, q wire.Query) {
 	c.history.Info("overload", "server", server, "attempts", attempts)
 	again, later := attempts[0], attempts[1:]
 	switch {
-	case again.served() && slices.ContainsFunc(later, attempt.queued):
+	case again.served() && slices.ContainsFunc(later, exportAttempt.queued):
 		c.tally.Checked(1, record.Fair)
-	case again.queued() && slices.ContainsFunc(later, attempt.served) && !roomWasTaken:
+	case again.queued() && slices.ContainsFunc(later, exportAttempt.served) && !roomWasTaken:
 		c.tally.Require(record.Fair, false, "%s refused a query with %v and then %v, while later ones got %v", server, first, again, later)
 	default:
 		c.tally.Count("overloads without a contest", 1)

@@ -51,7 +51,7 @@ func (c *checker) askRange(ctx context.Context, server string, q question) outco
 
 // postRangeQuery gives the outcome that an export would have had, with an empty trailer for success.
 func (c *checker) postRangeQuery(ctx context.Context, server string, q wire.Query) ([]wire.Series, outcome) {
-	response, err := c.postQuery(ctx, server+"/api/v1/query_range", q)
+	response, err := c.api.postQuery(ctx, server+"/api/v1/query_range", q)
 	if err != nil {
 		return nil, outcome{err: err}
 	}

@@ -32,7 +32,7 @@ func (c *checker) postRead(ctx context.Context, server string, q wire.Query, tak
 	if err != nil {
 		return err
 	}
-	response, err := c.post(ctx, server+"/api/v1/read", header, bytes.NewReader(body))
+	response, err := c.api.post(ctx, server+"/api/v1/read", header, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func (c *checker) awaitCutoffs(ctx context.Context, start int64, want int) {
 	for _, q := range queries {
 		status := 0
 		for began := time.Now(); status != want && ctx.Err() == nil && time.Since(began) < c.cfg.Patience; {
-			if response, err := c.postQuery(ctx, c.roots[0]+"/api/v1/export", q); err == nil {
+			if response, err := c.api.postQuery(ctx, c.roots[0]+"/api/v1/export", q); err == nil {
 				status = response.StatusCode
 				response.Body.Close()
 			}

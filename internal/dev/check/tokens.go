@@ -20,7 +20,7 @@ func (c *checker) checkTokens(ctx context.Context) {
 		"query", "query_range", "write", "admin/override", "admin/replace", "admin/tsdb/delete_series",
 	}
 	for _, token := range []string{"", c.cfg.Token + "x"} {
-		stranger := &checker{cfg: Config{Token: token}, http: c.http}
+		stranger := api{c.api.client, token}
 		for _, server := range c.servers {
 			for _, route := range routes {
 				url := server + "/api/v1/" + route
@@ -53,7 +53,7 @@ func (c *checker) revokeToken(ctx context.Context, r *rand.Rand, storm lab.Storm
 
 // requireNone requires that no server answers a token's query with a status.
 func (c *checker) requireNone(ctx context.Context, token string, status int) {
-	holder := &checker{cfg: Config{Token: token}, http: c.http}
+	holder := api{c.api.client, token}
 	for _, server := range c.servers {
 		short, cancel := context.WithTimeout(ctx, 2*time.Second)
 		if response, err := holder.post(short, server+"/api/v1/query?query=1", http.Header{}, nil); err == nil {

@@ -23,7 +23,7 @@ func checkerOf(server http.RoundTripper) *checker {
 	silent := slog.New(slog.DiscardHandler)
 	return &checker{
 		cfg: Config{Patience: time.Minute, Token: "secret"}, servers: []string{"http://root"},
-		http: &http.Client{Transport: server}, history: silent, tally: record.NewTally(silent),
+		api: api{&http.Client{Transport: server}, "secret"}, history: silent, tally: record.NewTally(silent),
 	}
 }
 

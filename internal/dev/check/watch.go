@@ -21,7 +21,7 @@ type look struct {
 }
 
 // watch looks at a folder of the bucket until stop is called.
-func (p *place) watch(ctx context.Context, folder string) (stop func()) {
+func (p *exportFolder) watch(ctx context.Context, folder string) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup
 	watching.Go(func() {
@@ -41,7 +41,7 @@ func (p *place) watch(ctx context.Context, folder string) (stop func()) {
 
 // judgeLook requires that a manifest stays, and that *.parquet is its files or includes a guard.
 // A listing is no snapshot, so it counts only if the one before was the same, and so were the manifests around it.
-func (p *place) judgeLook(last, now look) {
+func (p *exportFolder) judgeLook(last, now look) {
 	if last.manifest == nil {
 		return
 	}

@@ -53,7 +53,7 @@ func (w *withdrawer) send(ctx context.Context, r *rand.Rand, server string, req 
 }
 
 func (w *withdrawer) deliver(ctx context.Context, server string, req request) receipt {
-	answer := w.postWrite(ctx, server+req.path, req.header, req.body)
+	answer := w.api.postWrite(ctx, server+req.path, req.header, req.body)
 	w.epoch = max(w.epoch, answer.epoch)
 	return answer
 }
@@ -62,7 +62,7 @@ func (w *withdrawer) withdraw(ctx context.Context, server, id string) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	header := http.Header{"Content-Type": {"application/json"}}
-	answer := w.postWrite(ctx, server+"/api/v1/write/withdraw", header, fmt.Appendf(nil, `{"attempt":%q}`, id))
+	answer := w.api.postWrite(ctx, server+"/api/v1/write/withdraw", header, fmt.Appendf(nil, `{"attempt":%q}`, id))
 	w.history.Info("withdrawal", "attempt", id, "server", server, "status", answer.status, "text", answer.text)
 	w.tally.Count(fmt.Sprint("withdrawals with status ", answer.status), 1)
 	return answer.status == http.StatusNoContent

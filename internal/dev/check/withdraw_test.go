@@ -16,7 +16,7 @@ func TestLateDeliveriesAreJudged(t *testing.T) {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))
 		defer server.Close()
 		history := slog.New(slog.DiscardHandler)
-		c := &checker{tally: record.NewTally(history), history: history, http: server.Client(), servers: []string{server.URL}}
+		c := &checker{tally: record.NewTally(history), history: history, api: api{client: server.Client()}, servers: []string{server.URL}}
 		w := &withdrawer{checker: c, withdrawn: []request{deletion(wire.Query{})}}
 		for c.tally.Verdict(record.Withdrawn).Checks == 0 { // a delivery without an answer is not judged
 			w.deliverLate(t.Context(), rand.New(rand.NewPCG(1, 1)))

@@ -60,5 +60,5 @@ func (c *checker) writeEverywhere(ctx context.Context, server string) receipt {
 	ctx, cancel := context.WithTimeout(ctx, c.cfg.Patience)
 	defer cancel()
 	header, body := wire.WriteV1(batch)
-	return c.postWrite(ctx, server+"/api/v1/write", header, body)
+	return c.api.postWrite(ctx, server+"/api/v1/write", header, body)
 }

@@ -16,7 +16,7 @@ func TestAServerThatSavesNothingIsCaught(t *testing.T) {
 	history := slog.New(slog.DiscardHandler)
 	c := &checker{
 		cfg: Config{Shards: 1, Patience: time.Millisecond}, history: history, tally: record.NewTally(history),
-		http: server.Client(), servers: []string{server.URL},
+		api: api{client: server.Client()}, servers: []string{server.URL},
 	}
 	if c.requireWrites(t.Context()); c.tally.Verdict(record.Writable).Violations != 1 {
 		t.Errorf("got %+v, want a violation", c.tally.Verdict(record.Writable))

@@ -1,17 +1,11 @@
 package check
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
-	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -132,7 +126,7 @@ func (c *checker) write(ctx context.Context, r *rand.Rand, purpose string, parts
 		server, began, sent := pick(r, c.servers), time.Now(), c.record.Now()
 		// Most writers soon hang up, which leaves writes in doubt, and keeps the load going during a fault.
 		attempt, hangUp := context.WithTimeout(ctx, pick(r, []time.Duration{time.Second / 4, time.Second / 2, time.Second / 2, 12 * time.Second}))
-		answer := c.postWrite(attempt, server+"/api/v1/write", header, body)
+		answer := c.api.postWrite(attempt, server+"/api/v1/write", header, body)
 		status, saved, text := answer.status, answer.saved, answer.text
 		hangUp()
 		c.history.Info("write", "purpose", purpose, "server", server, "sent", sent, "answered", c.record.Now(), "ms", time.Since(began).Milliseconds(),
@@ -207,45 +201,4 @@ type receipt struct {
 	text, ticket                  string
 	// lacksEpoch says that an attempt without one was refused, as it must be after an override.
 	lacksEpoch bool
-}
-
-func (c *checker) postWrite(ctx context.Context, url string, header http.Header, body []byte) receipt {
-	response, err := c.post(ctx, url, header, bytes.NewReader(body))
-	if err != nil {
-		return receipt{text: err.Error()}
-	}
-	defer response.Body.Close()
-	reason, _ := io.ReadAll(io.LimitReader(response.Body, 400)) // only for the history
-	answer := receipt{status: response.StatusCode, text: string(reason), ticket: response.Header.Get("X-Sluice-Ticket")}
-	if answer.saved, err = strconv.Atoi(response.Header.Get("X-Prometheus-Remote-Write-Samples-Written")); err != nil {
-		answer.saved = -1
-	}
-	answer.expired, _ = strconv.Atoi(response.Header.Get("X-Sluice-Samples-Expired")) // it is absent if there are none
-	answer.epoch, _ = strconv.Atoi(response.Header.Get("X-Sluice-Epoch"))
-	return answer
-}
-
-func (c *checker) post(ctx context.Context, url string, header http.Header, body io.Reader) (*http.Response, error) {
-	return c.request(ctx, http.MethodPost, url, header, body)
-}
-
-func (c *checker) request(ctx context.Context, method, url string, header http.Header, body io.Reader) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, url, body)
-	if err != nil {
-		return nil, err
-	}
-	request.Header = header.Clone()
-	if c.cfg.Token != "" {
-		request.Header.Set("Authorization", "Bearer "+c.cfg.Token)
-	} else if address, _ := netip.ParseAddr(request.URL.Hostname()); address.IsLoopback() && strings.Contains(url, "/admin/") {
-		request.Header.Set("Sluice-Operator-Token", operatorToken())
-	}
-	return c.http.Do(request)
-}
-
-// operatorToken returns what lets a program that listens on ports, as this one does, administer a node without credentials.
-func operatorToken() string {
-	dir, _ := os.UserCacheDir()
-	token, _ := os.ReadFile(filepath.Join(dir, "sluice", "operator.token")) // without it, the node says what is wrong
-	return strings.TrimSpace(string(token))
 }

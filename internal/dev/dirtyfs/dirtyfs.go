@@ -1,4 +1,7 @@
 // Package dirtyfs is a disk in memory for tests, which counts the bytes that a kernel would hold as dirty pages.
+//
+// Dirty pages count against a node's memory cap. For example, a test writes a large file through an [FS], and requires
+// that [FS.Peak] stays small.
 package dirtyfs
 
 import (

@@ -1,5 +1,10 @@
 // Package mutant shows that a test can fail, by running it on broken code. The
 // code is compiled from an overlay, so the product has no switch for any fault.
+//
+// Each passage must be in its file exactly once, so a mutant cannot outlive its code:
+//
+//	m := mutant.New(t, "vote.go", "if !isUpToDate {", "if false {")
+//	m.Failures(t, "TestWalks", "was lost")
 package mutant
 
 import (

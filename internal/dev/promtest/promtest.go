@@ -1,4 +1,8 @@
 // Package promtest has what the tests of Prometheus's endpoints share: requests, and series to put in them.
+//
+// Its helpers fail the test themselves:
+//
+//	promtest.Do(t, "POST", url, body).Expect(t, 400, "no labels")
 package promtest
 
 import (

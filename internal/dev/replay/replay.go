@@ -13,6 +13,10 @@
 // with more than eight pointers for keys. A goroutine gives way only where it blocks, so a bug that needs
 // two goroutines to run at once cannot show. Those are left to the race detector, and to runs on the ordinary runtime.
 //
+// For example, this shows the same schedule of a shard's simulation, step by step, each time that it is run:
+//
+//	go test ./internal/storage/replica -run 'Simulation$' -v -seed 4711
+//
 // journal/simulations-that-replay.md has the alternatives.
 package replay
 

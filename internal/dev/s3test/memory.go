@@ -1,4 +1,10 @@
 // Package s3test gives tests an object store: a real SeaweedFS or MinIO on loopback, or one in memory.
+//
+// [Memory] holds requests to what S3's documents say, where real stores are laxer. No test may reach a store that it
+// has not started, so each program gets an environment that points only there:
+//
+//	store := httptest.NewServer(new(s3test.Memory))
+//	cmd.Env = s3test.Environment(store.URL)
 package s3test
 
 import (

@@ -2,6 +2,8 @@
 //
 // It has the bucket "lake". It keeps the objects that are put whole, and drops the parts of uploads. A part's ETag
 // holds its size, so any sink can complete an upload whose parts went to others: each machine runs its own, on loopback.
+//
+//	err := http.Serve(listener, sink.New())
 package sink
 
 import (

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -42,6 +43,7 @@ func randomAggregate(r *rand.Rand, _ *dataset) stream.Query {
 
 // The same query fits this server when it is no task.
 func TestATaskLeavesItsOperatorsTheirMemory(t *testing.T) {
+	long.Only(t)
 	r, s := rand.New(rand.NewPCG(1, 1)), plain(0, 5, 1)
 	s.task, s.ledger = true, 12<<20
 	for n := range 400 {

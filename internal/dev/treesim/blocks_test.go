@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -23,6 +24,7 @@ func TestSchedulesOfRanges(t *testing.T) {
 
 // Each way of differing is tried at each place in a block, and in blocks that cross the end of a frame.
 func TestABlockHidesNoDifference(t *testing.T) {
+	long.Only(t)
 	const count = 120
 	r := rand.New(rand.NewPCG(1, 1))
 	sound := make([]stored, count)
@@ -65,6 +67,7 @@ func TestABlockHidesNoDifference(t *testing.T) {
 }
 
 func TestAWitnessSendsLittleAcrossSites(t *testing.T) {
+	long.Only(t)
 	for name, samples := range map[string]int{"days": 1440, "quarters of an hour": 96, "a few minutes": 11} {
 		r, s := rand.New(rand.NewPCG(1, 1)), inSites(0, 1)
 		s.data, s.task = newDataset(siteShards), true

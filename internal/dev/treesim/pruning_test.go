@@ -261,6 +261,7 @@ func TestAPrunedQueryMeetsTheLatestCutoff(t *testing.T) {
 }
 
 func TestAFrozenNodeCostsOtherShardsQueriesLittle(t *testing.T) {
+	long.Only(t)
 	for _, name := range []string{"storage-0-a", "storage-0-b", "leaf-0", "mid-0"} {
 		scenario(t, name, wide(8, 2, 1), func(t *testing.T, c *cluster) {
 			for range 20 {
@@ -305,9 +306,14 @@ func TestARoundTakesOneTripToTheNearestSite(t *testing.T) {
 		}
 		c.exhaust()
 		began := time.Now()
-		if c.requireShards(numbered(7), 7); time.Since(began) > 2*siteTrips[0]+15*time.Millisecond {
+		if c.requireShards(numbered(7), 7); time.Since(began) > 2*siteTrips[0]+5*time.Millisecond {
 			t.Errorf("the round and the read took %v", time.Since(began))
 		}
+		c.cutSites("a", "b")
+		c.exhaust()
+		time.Sleep(3 * time.Second)
+		c.exhaust()
+		c.requireShards(numbered(7), 7)
 	})
 }
 
@@ -343,6 +349,9 @@ func runPruningSchedule(t *testing.T, seed uint64) (outcome string) {
 	s, cuts := wide([][]int{{4, 1}, {8, 2, 2}, {1}}[r.IntN(3)]...), r.IntN(6)
 	s.seed, s.shape.Spares, s.data = seed, topology.Replicas*cuts, newDataset(manyShards)
 	s.data.knows = allAlike
+	if seed%2 == 1 {
+		s.children = 0 // a root of the usual size, which reads through the tiers below
+	}
 	for n := range 200 {
 		victim := r.IntN(4) - 1
 		s.data.add(stored{keyOf(n, ""), r.IntN(8), noise(r, 4)}, func(int) int { return victim })

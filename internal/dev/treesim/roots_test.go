@@ -135,6 +135,7 @@ func TestARootThatReachesOnlyAnotherRootReadsThroughIt(t *testing.T) {
 }
 
 func TestARootGoesBackToTheReplicasWhenItsRelayFails(t *testing.T) {
+	long.Only(t)
 	for name, afflict := range map[string]mishap{"killed": kill, "frozen": freeze} {
 		scenario(t, name, plain(2000, 2, 2), func(t *testing.T, c *cluster) {
 			req := everything()

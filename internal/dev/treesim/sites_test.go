@@ -201,7 +201,11 @@ func TestALostLinkAddsAtMostASecondToAnExport(t *testing.T) {
 	long.Only(t)
 	s := inSites(4, 6, 3, 3)
 	s.sites = []time.Duration{10 * time.Millisecond, 40 * time.Millisecond, 40 * time.Millisecond}
-	for range 50 { // the time of an export without a fault varies by 0.3 s
+	clusters := 50 // the time of an export without a fault varies by 0.3 s
+	if testing.Short() {
+		clusters = 2
+	}
+	for range clusters {
 		scenario(t, "cut", s, func(t *testing.T, c *cluster) {
 			c.settle()
 			healthy := c.exportAcross(nil)

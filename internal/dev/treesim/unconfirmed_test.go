@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -22,6 +23,7 @@ func (c *cluster) requireUnconfirmed(got *reading, shards ...int) {
 }
 
 func TestAShardThatLosesItsQuorumMidwayGoesOnUnconfirmed(t *testing.T) {
+	long.Only(t)
 	steps := unconfirmed()
 	steps.Start, steps.End, steps.Step, steps.Agg = 0, time.Hour.Milliseconds(), time.Minute.Milliseconds(), "sum"
 	for name, req := range map[string]stream.Query{"samples": unconfirmed(), "steps": steps} {

@@ -3,6 +3,13 @@
 // It is the stream format and not the file format because only a stream may
 // replace a dictionary. Each block brings its own, so blocks are independent,
 // and a reader needs memory for one of them.
+//
+// A whole stream is a [Header], the blocks of any number of Encoders, and a [Footer] with the trailer. A stream that
+// fails ends with [Broken], inside a message, so that no reader can take it for whole.
+//
+//	e := arrow.NewEncoder(columns)
+//	e.Add(key, samples)
+//	block := e.Flush(nil)
 package arrow
 
 import (

@@ -38,7 +38,7 @@ func (t *Table) Schema() (s table.Schema) {
 	for _, field := range t.stream.Schema().Fields() {
 		s.Names = append(s.Names, field.Name)
 	}
-	_, s.FromPandas = t.stream.Schema().Metadata().GetValue("pandas")
+	s.NotePandas(t.stream.Schema().Metadata().GetValue("pandas"))
 	return s
 }
 

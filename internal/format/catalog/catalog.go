@@ -1,15 +1,3 @@
-// Package catalog says which day files make up each backup in a bucket or a folder, and reads that.
-//
-//	catalog.json                 the Head, and the only object that is ever replaced
-//	backups/RUN-RANDOM.json      a Manifest: the days of one backup
-//	holds/RUN-RANDOM.json        a HoldRecord: holders and gaps, in case an older Head is put back
-//	days/DATE/RUN-RANDOM.json    a List: the files of one day
-//	days/DATE/RUN-RANDOM.day     a day file
-//
-// Backups share the lists of the days that have not changed. So one costs what has changed, and a line for each day.
-//
-// Each JSON object has a "version", its "content", and as "checksum" the XXH64 of that content without blanks.
-// Package dayfile specifies the day files.
 package catalog
 
 import (

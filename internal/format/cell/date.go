@@ -32,7 +32,7 @@ const (
 
 // clockSpelling matches a time of day, and perhaps a zone.
 var clockSpelling = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`(?i)^(\d{1,2}?)(?:[:.]?(\d\d)(?:[:.]?(\d\d)(?:[.,](\d+))?)?)? ?(am|pm)?` +
+	return regexp.MustCompile(`(?i)^(\d{1,2}?)(?:[:.]?(\d\d)(?:[:.]?(\d\d)(?:[.,](\d+))?)?)? ?([ap]m|[ap]\.m\.)?` +
 		` ?\(?(z|utc|gmt|(?-i:[A-Z]{1,4}T|ME[S]?Z))?\)?(?:([-+])(\d\d):?(\d\d)?(?: [a-z]{3,4})?)?$`)
 })
 
@@ -71,10 +71,14 @@ func (p *Parser) date(cell string) (Time, error) {
 	if err != nil {
 		return t, errNotOnCalendar
 	}
-	if m[atClock] == "" && IsClock(end) { // as in 16.11.2026 - 17:30
+	switch {
+	case m[atClock] != "":
+	case IsClock(end): // as in 16.11.2026 - 17:30
 		m[atClock], end = cutInterval(end)
-	} else if m[atClock] == "" && end != "" && !dateSpelling().MatchString(end) {
+	case end != "" && !dateSpelling().MatchString(end):
 		return t, errors.New("has neither a date nor a time like 17:30 after its dash")
+	case clockOfEnd(end) != "": // which may name the zone
+		m[atClock] = "00:00"
 	}
 	if m[atClock] != "" {
 		clock, err := parseStart(m[atClock], end)
@@ -155,7 +159,7 @@ func parseClock(text string) (Time, error) {
 			return Time{}, errors.New("has an impossible hour")
 		}
 		hour %= 12
-		if half == "pm" {
+		if half[0] == 'p' {
 			hour += 12
 		}
 	}

@@ -1,4 +1,9 @@
 // Package cell reads numbers and times as people and spreadsheets write them.
+//
+// It never guesses between two meanings. A cell that has two is an [Ambiguity], unless the [Dialect] settles it. A
+// [Parser] learns the dialect from the cells that leave no doubt.
+//
+// For example, 01/02/2027 is ambiguous by itself, but is 1 February in a file that also has 13/02/2027.
 package cell
 
 import "errors"

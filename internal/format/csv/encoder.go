@@ -1,4 +1,13 @@
 // Package csv writes exports as CSV, and reads CSV as people save it.
+//
+// Written values parse back to the same bits, apart from the payloads of NaNs, and no written cell runs as a formula in
+// a spreadsheet. CSV has no place for a trailer, so only a manifest shows that a file is whole.
+//
+// An [ExportReader] reads Sluice's own files. A [Table] finds the encoding, the delimiter and the header of any other
+// file, and leaves the meaning of its cells to package cell:
+//
+//	t, err := csv.NewTable(file, options)
+//	block, err := t.Next()
 package csv
 
 import (

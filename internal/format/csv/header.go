@@ -95,9 +95,14 @@ type splitting struct {
 }
 
 // splitBest picks the delimiter that shows a known header and rows with times, or else either, or else the most cells.
+// Of two that show as many such rows, the comma loses, since it may be a part of "13.11.2026, 10:30" and of "41,5".
 func splitBest(head []byte, o Options) (best splitting) {
 	rank := func(s splitting) []int {
-		return []int{min(len(s.named), len(s.dated), 1), min(len(s.named), 1), len(s.dated), widest(s.lines)}
+		withoutComma := 0
+		if len(s.dated) > 0 && s.dated[0].delimiter != ',' {
+			withoutComma = 1
+		}
+		return []int{min(len(s.named), len(s.dated), 1), min(len(s.named), 1), len(s.dated), withoutComma, widest(s.lines)}
 	}
 	for _, delimiter := range delimiters {
 		s := splitting{lines: splitLines(head, delimiter)}

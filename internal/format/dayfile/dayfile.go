@@ -1,13 +1,3 @@
-// Package dayfile reads and writes day files, of which backups and the archive are made.
-//
-// A day file holds pieces of one day in UTC, in the order of key and time. It has no series numbers, and nothing else
-// of the store or the shard that it came from. docs/formats.md specifies it:
-//
-//	section ... directory footer
-//	section = chunk ... index
-//
-// Each checksum lies with the pointer to its bytes: a chunk's in the index, an index's in the directory,
-// and the directory's in the footer and in the Info by which a catalog names the file.
 package dayfile
 
 import (

@@ -1,4 +1,9 @@
 // Package envelope gives a small JSON file a version, and a checksum against damage and edits.
+//
+// A file is replaced whole or not at all, and a reader refuses a version that is newer than it knows:
+//
+//	err := envelope.WriteFile(path, 2, record)
+//	err = envelope.Unmarshal(text, 2, &record)
 package envelope
 
 import (

@@ -17,7 +17,7 @@ const (
 
 // derivedIn describes a folder with these entries if it holds only what a job derives from exports. A table's files
 // include those of old snapshots, so reading them all would bring back what has been corrected.
-func derivedIn(folder place, has map[string]bool) string {
+func derivedIn(folder fileOrFolder, has map[string]bool) string {
 	hasOnly := func(names ...string) bool {
 		for name := range has {
 			if !slices.Contains(names, name) && !IsIncidental(name) {
@@ -35,7 +35,7 @@ func derivedIn(folder place, has map[string]bool) string {
 	return ""
 }
 
-func isSeriesList(at place) bool {
+func isSeriesList(at fileOrFolder) bool {
 	file, info, err := at.open()
 	if err != nil {
 		return false

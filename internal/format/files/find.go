@@ -17,7 +17,7 @@ import (
 type Input struct {
 	// Name is the path as a user would give it.
 	Name string
-	at   place
+	at   fileOrFolder
 }
 
 func (in Input) child(name string) Input {
@@ -30,7 +30,7 @@ func (in Input) parent() Input {
 	if name == "" {
 		name = "."
 	}
-	return Input{name, place{in.at.fsys, path.Dir(in.at.path)}}
+	return Input{name, fileOrFolder{in.at.fsys, path.Dir(in.at.path)}}
 }
 
 // Found is what some paths stand for.
@@ -98,7 +98,7 @@ func expand(in Input) ([]Input, error) {
 	bucket := strings.TrimSuffix(strings.TrimSuffix(in.Name, "/"), strings.TrimSuffix(in.at.path, "/"))
 	var matches []Input
 	for _, match := range paths {
-		matches = append(matches, Input{bucket + match, place{in.at.fsys, match}})
+		matches = append(matches, Input{bucket + match, fileOrFolder{in.at.fsys, match}})
 	}
 	return matches, nil
 }
@@ -141,12 +141,12 @@ func withExportsWhole(named []Input) (inputs []Input, err error) {
 
 // described returns the file whose manifest in is, which may have been packed or unpacked since.
 func (in Input) described() Input {
-	file := Input{strings.TrimSuffix(in.Name, ManifestSuffix), place{in.at.fsys, strings.TrimSuffix(in.at.path, ManifestSuffix)}}
+	file := Input{strings.TrimSuffix(in.Name, ManifestSuffix), fileOrFolder{in.at.fsys, strings.TrimSuffix(in.at.path, ManifestSuffix)}}
 	if file.at.exists() {
 		return file
 	}
 	for i, form := range otherForms(file.at.path) {
-		if at := (place{in.at.fsys, form}); at.exists() {
+		if at := (fileOrFolder{in.at.fsys, form}); at.exists() {
 			return Input{otherForms(file.Name)[i], at}
 		}
 	}

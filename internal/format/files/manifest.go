@@ -1,4 +1,13 @@
 // Package files reads exports back, whatever their format, and proves them whole.
+//
+// The content decides the format, and not the name. An export counts as whole only if its samples are in order, and
+// their counts and checksum equal its trailer's. A [Manifest] adds each file's size and CRC, and says which cluster and
+// query the export is of. Its fields are a public format.
+//
+//	export, err := files.Open(ctx, "night/2027-01-03")
+//	...
+//	defer export.Close()
+//	err = export.Visit(ctx, func(key series.Key, s chunk.Samples) error { ... })
 package files
 
 import (

@@ -12,7 +12,7 @@ import (
 )
 
 // partsIn returns the Parquet files of a folder, in order by name.
-func partsIn(dir place) (places []place, err error) {
+func partsIn(dir fileOrFolder) (places []fileOrFolder, err error) {
 	entries, err := fs.ReadDir(dir.fsys, dir.path)
 	for _, entry := range entries {
 		if name := entry.Name(); isPart(name) && !entry.IsDir() {
@@ -29,7 +29,7 @@ type part struct {
 	file openFile
 }
 
-func openPart(at place) (*part, error) {
+func openPart(at fileOrFolder) (*part, error) {
 	file, info, err := at.open()
 	if err != nil {
 		return nil, err
@@ -48,7 +48,7 @@ func (p *part) errorIn(group int, err error) error {
 
 // parts reads the row groups of Parquet files, one after the other.
 type parts struct {
-	places []place // yet to be opened
+	places []fileOrFolder // yet to be opened
 	part   *part
 	next   int // the row group of part after group
 	group  *parquet.Reader

@@ -17,8 +17,8 @@ import (
 
 const wildcards = "*?["
 
-// A place is a file or a folder, on a disk or in a bucket.
-type place struct {
+// A fileOrFolder is a file or a folder, on a disk or in a bucket.
+type fileOrFolder struct {
 	fsys fs.FS
 	path string
 }
@@ -35,7 +35,7 @@ func newBuckets(link s3.Link) buckets { return buckets{link, make(map[string]fs.
 func (b buckets) locate(ctx context.Context, name string) (Input, error) {
 	if !s3.IsURL(name) {
 		name, err := ospath.Cleanable(name)
-		return Input{name, place{disk{ctx: ctx}, name}}, err
+		return Input{name, fileOrFolder{disk{ctx: ctx}, name}}, err
 	}
 	at, err := s3.Parse(name)
 	if err != nil {
@@ -48,10 +48,10 @@ func (b buckets) locate(ctx context.Context, name string) (Input, error) {
 		}
 		b.open[at.Bucket] = &listedBucket{FS: bucket.FS(ctx)}
 	}
-	return Input{name, place{b.open[at.Bucket], path.Clean(at.Key)}}, nil
+	return Input{name, fileOrFolder{b.open[at.Bucket], path.Clean(at.Key)}}, nil
 }
 
-func (p place) isLocal() bool {
+func (p fileOrFolder) isLocal() bool {
 	switch p.fsys.(type) {
 	case disk, table.Disk:
 		return true
@@ -59,13 +59,13 @@ func (p place) isLocal() bool {
 	return false
 }
 
-func (p place) exists() bool {
+func (p fileOrFolder) exists() bool {
 	_, err := fs.Stat(p.fsys, p.path)
 	return err == nil
 }
 
 // look is exists for a caller that must not take a failure for a no.
-func (p place) look() (found bool, _ error) {
+func (p fileOrFolder) look() (found bool, _ error) {
 	_, err := fs.Stat(p.fsys, p.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -82,7 +82,7 @@ func IsReadFailure(err error) bool {
 
 // glob returns the paths that match, in order. Unlike fs.Glob, it does not take a folder that cannot
 // be listed for an empty one. As in a shell, only a point matches the point that starts a name.
-func (p place) glob(pattern string) (paths []string, _ error) {
+func (p fileOrFolder) glob(pattern string) (paths []string, _ error) {
 	if !strings.ContainsAny(pattern, wildcards) {
 		return []string{pattern}, nil
 	}
@@ -107,9 +107,11 @@ func (p place) glob(pattern string) (paths []string, _ error) {
 	return paths, nil
 }
 
-func (p place) child(name string) place { return place{p.fsys, path.Join(p.path, name)} }
+func (p fileOrFolder) child(name string) fileOrFolder {
+	return fileOrFolder{p.fsys, path.Join(p.path, name)}
+}
 
-func (p place) base() string { return path.Base(p.path) }
+func (p fileOrFolder) base() string { return path.Base(p.path) }
 
 // An openFile is what both file systems open.
 type openFile interface {
@@ -117,7 +119,7 @@ type openFile interface {
 	io.ReaderAt
 }
 
-func (p place) open() (openFile, fs.FileInfo, error) {
+func (p fileOrFolder) open() (openFile, fs.FileInfo, error) {
 	file, err := p.fsys.Open(p.path)
 	if err != nil {
 		return nil, nil, err

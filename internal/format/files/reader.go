@@ -55,7 +55,7 @@ type Reader struct {
 	exported bool
 	isFolder bool
 	isPipe   bool
-	at       place
+	at       fileOrFolder
 	dir      string // in which the manifest lies
 	// manifestPath was found by way of manifestOf, which is at, or where that leads.
 	manifestPath, manifestOf string
@@ -125,7 +125,7 @@ func (r *Reader) open(file openFile, info fs.FileInfo) (err error) {
 	}
 	switch start := string(head[:n]); {
 	case strings.HasPrefix(start, parquet.Magic):
-		r.openParquet([]place{r.at})
+		r.openParquet([]fileOrFolder{r.at})
 		return nil
 	case start == arrow.FileMagic:
 		stream, err := arrow.FileAsStream(file, info.Size())
@@ -158,14 +158,14 @@ func (r *Reader) findManifest() (err error) {
 		return nil
 	}
 	for _, r.manifestOf = range paths {
-		if r.Manifest, r.manifestPath, err = (place{r.at.fsys, r.manifestOf}).formerManifest(); !errors.Is(err, fs.ErrNotExist) {
+		if r.Manifest, r.manifestPath, err = (fileOrFolder{r.at.fsys, r.manifestOf}).formerManifest(); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *Reader) openParquet(places []place) {
+func (r *Reader) openParquet(places []fileOrFolder) {
 	parts := &parts{places: places}
 	r.runs, r.closers = parts, append(r.closers, parts)
 }

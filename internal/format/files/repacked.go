@@ -14,20 +14,20 @@ import (
 func LoadFileManifest(path string) (*Manifest, error) {
 	m, err := LoadManifest(path + ManifestSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		m, _, err = place{table.Disk{}, path}.formerManifest()
+		m, _, err = fileOrFolder{table.Disk{}, path}.formerManifest()
 	}
 	return m, err
 }
 
 // formerManifest returns the manifest that a file had before gzip or zstd gave it its name.
 // If a file still has the former name, that is either the source, which zstd keeps, or a later export.
-func (p place) formerManifest() (_ *Manifest, path string, _ error) {
+func (p fileOrFolder) formerManifest() (_ *Manifest, path string, _ error) {
 	for _, name := range otherForms(p.path) {
 		m, err := loadManifest(p.fsys, name+ManifestSuffix)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		former := place{p.fsys, name}
+		former := fileOrFolder{p.fsys, name}
 		if found, err := former.look(); err != nil {
 			return nil, "", err
 		} else if found {
@@ -43,7 +43,7 @@ func (p place) formerManifest() (_ *Manifest, path string, _ error) {
 }
 
 // sameContent reports whether two files unpack to the same bytes.
-func sameContent(a, b place) (same bool, _ error) {
+func sameContent(a, b fileOrFolder) (same bool, _ error) {
 	err := a.readPlain(func(first io.Reader) error {
 		return b.readPlain(func(second io.Reader) (err error) {
 			same, err = sameBytes(first, second)
@@ -71,7 +71,7 @@ func sameBytes(a, b io.Reader) (bool, error) {
 }
 
 // readPlain gives read the file's content, unpacked.
-func (p place) readPlain(read func(io.Reader) error) error {
+func (p fileOrFolder) readPlain(read func(io.Reader) error) error {
 	file, _, err := p.open()
 	if err != nil {
 		return err

@@ -43,7 +43,7 @@ type partScan struct {
 	opened  []io.Closer
 }
 
-func sumUpParts(ctx context.Context, buffers buffers, places []place, listed []table.File, whole *content) error {
+func sumUpParts(ctx context.Context, buffers buffers, places []fileOrFolder, listed []table.File, whole *content) error {
 	s := &partScan{buffers: buffers, listed: listed, whole: whole}
 	s.workers, ctx = errgroup.WithContext(ctx)
 	s.workers.SetLimit(2 * cap(buffers))
@@ -63,7 +63,7 @@ func sumUpParts(ctx context.Context, buffers buffers, places []place, listed []t
 	return err
 }
 
-func (s *partScan) startPart(ctx context.Context, at place) error {
+func (s *partScan) startPart(ctx context.Context, at fileOrFolder) error {
 	written := s.listed[slices.IndexFunc(s.listed, func(f table.File) bool { return f.Name == at.base() })]
 	part, err := openPart(at)
 	if err != nil {

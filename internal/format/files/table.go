@@ -47,7 +47,7 @@ func (r *Reader) JSONLines() *ndjson.Reader {
 	return lines
 }
 
-func openParquetTable(at place) (*parquet.Table, io.Closer, error) {
+func openParquetTable(at fileOrFolder) (*parquet.Table, io.Closer, error) {
 	file, info, err := at.open()
 	if err != nil {
 		return nil, nil, err
@@ -60,7 +60,7 @@ func openParquetTable(at place) (*parquet.Table, io.Closer, error) {
 }
 
 // isExportedParquet reports whether a file is sound Parquet that an export wrote.
-func isExportedParquet(at place) (bool, error) {
+func isExportedParquet(at fileOrFolder) (bool, error) {
 	t, file, err := openParquetTable(at)
 	if IsReadFailure(err) {
 		return false, err

@@ -61,7 +61,7 @@ func (r *Reader) checkBytes() (unchecked string, _ error) {
 }
 
 // checkListed makes sure that readers of the folder meet the manifest's files, and no others.
-func (r *Reader) checkListed(parts []place) error {
+func (r *Reader) checkListed(parts []fileOrFolder) error {
 	met := parts
 	if r.isFolder {
 		var err error
@@ -84,7 +84,7 @@ func (r *Reader) checkListed(parts []place) error {
 
 // visibleIn returns the files that pyarrow, Spark or the pattern *.parquet read in a folder, at any depth.
 // A link counts as a file, wherever it leads.
-func visibleIn(dir place) (files []place, _ error) {
+func visibleIn(dir fileOrFolder) (files []fileOrFolder, _ error) {
 	entries, err := fs.ReadDir(dir.fsys, dir.path)
 	if err != nil {
 		return nil, err

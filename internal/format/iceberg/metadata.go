@@ -1,5 +1,8 @@
 // Package iceberg encodes the files that describe an Apache Iceberg table, in version 2 of its specification.
 // It covers only tables that have one schema, are partitioned by one date, and have no delete files.
+//
+// It does no I/O, which is package lake's. For example, to commit a night, lake encodes a [Manifest] of its files, a
+// list of all nights' manifests by [EncodeList], and a new [Metadata] whose current snapshot names that list.
 package iceberg
 
 import (

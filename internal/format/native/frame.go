@@ -1,5 +1,3 @@
-// Package native is the public binary form of a result, on the wire and in files:
-// the tree's own records in checked frames. docs/formats.md specifies it.
 package native
 
 import (

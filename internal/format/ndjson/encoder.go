@@ -1,4 +1,10 @@
 // Package ndjson writes and reads results as text, a line a series.
+//
+//	{"metric":{"__name__":"volts"},"timestamps":[1767225600000],"values":[230.41]}
+//	{"trailer":{"status":"complete","series":1,"samples":1,...}}
+//
+// docs/formats.md specifies it. An [Encoder] holds one piece and one buffer however long a series is, and a [Reader]
+// returns io.EOF only after a trailer.
 package ndjson
 
 import (

@@ -1,5 +1,9 @@
 // Package number writes timestamps and values as text, several times faster than
 // strconv for the short decimals that most metrics are.
+//
+// Every finite value is written as the shortest decimal that parses to the same bits:
+//
+//	text = number.AppendFloat(text, 230.41)
 package number
 
 import (

@@ -82,7 +82,7 @@ func (t *Table) Schema() (s table.Schema) {
 	for _, column := range t.columns {
 		s.Names = append(s.Names, column.name)
 	}
-	_, s.FromPandas = t.file.Lookup("pandas")
+	s.NotePandas(t.file.Lookup("pandas"))
 	return s
 }
 

@@ -1,5 +1,8 @@
 // Package protofield walks Protocol Buffers messages in place. Generated decoders
 // allocate for every element, by amounts that cannot be reserved beforehand.
+//
+// A [Scanner] trusts no input and copies nothing. For example, the decoder of remote write steps through a request's
+// series with one Scanner, and through each series' labels and samples with another.
 package protofield
 
 import (

@@ -1,5 +1,13 @@
 // Package readproto decodes the requests of Prometheus remote read, and encodes
 // the parts of its responses.
+//
+// Each frame of a streamed response holds exactly one series. The protocol cannot report a late failure, so
+// [AppendBrokenFrame] sends one as a frame with a wrong checksum.
+//
+//	start := len(dst)
+//	dst = readproto.BeginFrame(dst)
+//	... // the series' labels and data
+//	dst = readproto.EndFrame(dst, start, query)
 package readproto
 
 import (

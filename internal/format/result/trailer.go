@@ -1,5 +1,14 @@
 // Package result follows an export's records on their way to the user: it checks
 // them, groups them into batches, and sums them up in a trailer.
+//
+// Both the root and the client use it, so each computes the [Trailer] by itself.
+//
+//   - A [Batcher] regroups frames into batches that can be encoded independently, on any core.
+//   - A [Decoder] checks each piece's samples against the sums that were computed when they were stored.
+//   - A [Span] sums up one batch, and checks the order within it. [State.Append] joins spans in their order.
+//
+// For example, four encoders each take a batch, and make a Span of it. Appending the four gives the same State as one
+// pass over all records would. That State is all that a resumed export needs to go on with its checksum.
 package result
 
 import (

@@ -2,6 +2,10 @@
 //
 // A remote write request is made of short literals and copies, in an order that no processor can predict, and the
 // library branches on each one's kind and length. This decoder moves 64 bytes for any of them, without a branch.
+//
+// It accepts and refuses the same blocks as the library:
+//
+//	content, err := snappy.Decode(buffer, body)
 package snappy
 
 //go:generate go run -C ../../dev/asmgen . -pkg snappy -out ../../format/snappy/assembly_amd64.s -stubs ../../format/snappy/assembly_amd64.go

@@ -1,5 +1,10 @@
 package table
 
+import (
+	"encoding/json"
+	"fmt"
+)
+
 // A Source is a table with any columns, in any format. It is read a block of rows at a time.
 type Source interface {
 	Schema() Schema
@@ -21,6 +26,22 @@ type Schema struct {
 	Title []string
 	// FromPandas says that pandas wrote the table, and so wrote each NaN as a null.
 	FromPandas bool
+	// HiddenIndex is the name of an index that pandas has only described in its metadata, as it does for evenly spaced numbers.
+	HiddenIndex string
+}
+
+// NotePandas takes what a file's metadata has under the key "pandas", if it has that key.
+func (s *Schema) NotePandas(metadata string, ok bool) {
+	var described struct {
+		Indexes []any `json:"index_columns"` // each the name of a column, or an object
+	}
+	s.FromPandas = ok
+	_ = json.Unmarshal([]byte(metadata), &described) // what can't be read describes no index
+	for _, index := range described.Indexes {
+		if object, _ := index.(map[string]any); object["name"] != nil {
+			s.HiddenIndex = fmt.Sprint(object["name"])
+		}
+	}
 }
 
 // A Block decodes some rows. The Blocks of a Source may run at once, and each runs only once.

@@ -1,5 +1,11 @@
 // Package table holds what Parquet, Arrow and CSV exports have in common: a row
 // a sample, under one set of columns.
+//
+// Rows are in the order of series and time, so all [Columns] but the time, the value and its staleness are constant
+// along a series. [Runs] records them once for each series. For example, a day of 1,440 samples of one meter is 1,440
+// rows, and one run.
+//
+// A [Source] is the other direction: any table that import reads, as blocks of typed columns.
 package table
 
 import (

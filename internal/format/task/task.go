@@ -3,6 +3,10 @@
 // The driver reaches every worker through a root, which keeps no state. One request runs a task,
 // and lasts as long as it does, so the task ends when the driver hangs up. Beside that the driver
 // polls: it learns of the progress and of parts that are ready, and brings their signatures.
+//
+// For example, the driver sends a [Task] for the keys up to some border. A [Poll] then learns that the first part is
+// ready, and the next Poll brings its signature. The worker uploads the part, and the task's request ends with an
+// [Outcome].
 package task
 
 import (

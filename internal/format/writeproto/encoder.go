@@ -1,4 +1,16 @@
 // Package writeproto encodes and decodes the requests of Prometheus remote write.
+//
+// A [Decoder] reads a request in place, one series at a time, so that its memory does not depend on what the request
+// claims. An error other than io.EOF only says what was left out, and decoding goes on:
+//
+//	d := writeproto.NewDecoder(request)
+//	key, samples, err := d.Next()
+//
+// Beside versions 1.0 and 2.0 there is Sluice's own extension for chunks.
+//
+// sluice import sends application/x-protobuf;proto=sluice.WriteChunks, and falls back to 1.0 on a 415. That is a 1.0
+// request with up to 4,096 further entries in field 5. Each has labels as in 1.0, in order, and then one chunk in field
+// 15. Its samples are checked like any others.
 package writeproto
 
 import (

@@ -2,6 +2,13 @@
 //
 // A general compressor searches every byte for matches, and counts every byte for a Huffman code. Here the caller
 // says for each stretch whether it is worth either, and one code serves while the bytes stay alike.
+//
+// Any zstd decoder reads the result. The stretches must add up to the size that Begin was given:
+//
+//	w.Begin(len(noise) + len(exponents))
+//	w.AddRaw(noise)
+//	w.AddCoded(exponents, &code)
+//	frame := w.End()
 package zstdframe
 
 import (

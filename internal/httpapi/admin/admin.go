@@ -1,4 +1,11 @@
 // Package admin serves an operator's ways to overrule a shard's replicas, and to change the machines. It runs on query servers.
+//
+// It also serves growth and named tokens. Every order may be repeated, and needs a ticket that lapses once another
+// order about the same machine or token has been recorded. So a copy that a proxy has held up cannot undo a later
+// order.
+//
+// For example, a [Drain] of db7 first gets 428 with a ticket. Sent again with that, it changes the map, and is answered
+// with the nodes that may not be switched off yet.
 package admin
 
 import (

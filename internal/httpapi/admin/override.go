@@ -43,7 +43,9 @@ func (req OverrideRequest) shards(t *topology.Topology) ([]int, error) {
 }
 
 func (cfg Config) overriding() override.Config {
-	return override.Config{Topology: cfg.Topology.Snapshot(), Network: cfg.Network, Placer: cfg.Placer, Log: cfg.Log, Random: rand.Uint64}
+	return override.Config{
+		Topology: cfg.Topology.Snapshot(), Network: cfg.Network, Placer: cfg.Placer, Log: cfg.Log, Random: rand.Uint64, Memory: cfg.Spreader.Self.Memory,
+	}
 }
 
 func (cfg Config) override(ctx context.Context, d *delivery, req OverrideRequest) ([]Overridden, error) {
@@ -53,7 +55,7 @@ func (cfg Config) override(ctx context.Context, d *delivery, req OverrideRequest
 		return nil, err
 	}
 	if overriding.Keep = req.KeepFounding; !slices.Contains([]override.Choice{"", override.KeepFirst, override.KeepLast}, req.KeepFounding) {
-		return nil, fault.New(fault.BadRequest, "the founding to keep is first or last, not %q", req.KeepFounding)
+		return nil, fault.New(fault.BadRequest, "--keep-founding takes first or last, not %q", req.KeepFounding)
 	}
 	if overriding.KeepMap = req.KeepMap; req.KeepMap != "" && overriding.Topology.Node(req.KeepMap) == nil {
 		return nil, fault.New(fault.BadRequest, "there is no node %q whose map could be kept", req.KeepMap)

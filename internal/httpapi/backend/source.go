@@ -1,4 +1,10 @@
 // Package backend is the query engine as handlers see it, so that their tests can replace it.
+//
+// An [Opener] is a handler's only way to stored series. A result is whole only if [IsWhole] says so of its last error,
+// since an error that merely wraps io.EOF is a failure.
+//
+//	open := backend.EngineOpener(engine)
+//	for record, err := range backend.Records(ctx, source) { ... }
 package backend
 
 import (

@@ -9,6 +9,9 @@
 //  3. [Encoded.Expand] queues once for that memory, and only then decompresses.
 //
 // No request holds decompressed bytes while it waits for more memory, so requests cannot deadlock.
+//
+// For example, a remote write of 40 KiB whose first bytes promise 500 KiB waits once for the memory of both and of
+// saving it. One that promises 5 GiB is refused before any more of it is read.
 package body
 
 import (

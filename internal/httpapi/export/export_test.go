@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/ndjson"
 	"kestrelgrid.example/sluice/internal/format/result"
@@ -128,6 +129,7 @@ func TestLinesDoNotDependOnFrames(t *testing.T) {
 
 // A large result brings in the pool of formatters, if there is memory for one.
 func TestTextIsTheSameWithAndWithoutMemory(t *testing.T) {
+	long.Only(t)
 	data := apitest.Generate(1500, 1440)
 	small := get(t, apitest.Serve(t, apitest.Options{Data: data, Memory: 370 << 10}))
 	small.require(t, data)
@@ -214,6 +216,7 @@ func TestFailuresBeforeTheFirstByte(t *testing.T) {
 }
 
 func TestAFailureMidwayCutsTheResponse(t *testing.T) {
+	long.Only(t)
 	t.Run("plain", func(t *testing.T) { testAFailureMidway(t, false) })
 	t.Run("TLS", func(t *testing.T) { testAFailureMidway(t, true) })
 }

@@ -1,5 +1,3 @@
-// Package export serves /api/v1/export, and what its clients ask beside it: surveys, trailers, counts
-// and the retention cutoff. It also hears how their jobs have ended.
 package export
 
 import (

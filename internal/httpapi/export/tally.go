@@ -80,7 +80,8 @@ type rememberedTrailer struct {
 func (s *server) rememberingTrailer(
 	r *http.Request, form *params.Form, q question, compute func() (result.Trailer, error),
 ) (result.Trailer, error) {
-	key, reads := fmt.Append(nil, q.req.ShardCount, " ", form.Encode(), " ", q.who.Scope), tallyReads(q.req, q.plan)
+	// The end of a time-weighted mean may be the present, which the form does not show.
+	key, reads := fmt.Append(nil, q.req.ShardCount, " ", q.req.End, " ", form.Encode(), " ", q.who.Scope), tallyReads(q.req, q.plan)
 	before, err := s.tally(r, q, reads)
 	if err != nil || before.Input == nil { // compute has its own answer to the cause, such as expired time
 		return compute()

@@ -1,14 +1,3 @@
-// Package gate bounds the memory of a node's client connections, however many
-// clients come.
-//
-// A connection needs one of a fixed number of slots before anything is read from
-// it. The rest wait as bare sockets, in an order that lets a probe pass a herd,
-// or else in the kernel's backlog, which costs the process nothing.
-// Requests for data may fill only part of the slots. Past that part they pay for
-// their connection from the ledger, or are refused. So some slots always turn
-// over quickly, and through them pass refusals, probes and links between nodes.
-// Whenever somebody waits for a slot, clients that keep one without sending a
-// request lose it, and so do those that send a body too slowly.
 package gate
 
 import (

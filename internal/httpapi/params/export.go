@@ -110,8 +110,11 @@ func (f *Form) readStep(req *stream.Query) error {
 	if err != nil {
 		return badRequest("step: %v", err)
 	}
-	// Only steps near a sample cost anything, so a request for all time needs just a sane step.
-	allTime := req.End == series.MaxTime && req.Step >= time.Second.Milliseconds()
+	if req.End, err = req.Agg.End(req.Start, req.End, time.Now()); err != nil {
+		return err
+	}
+	// Only steps near a sample cost anything, so a request for all time needs just a sane step. For twa, all time ends at the present.
+	allTime := (req.End == series.MaxTime || req.Agg == stream.TimeWeighted) && req.Step >= time.Second.Milliseconds()
 	if steps := (req.End-req.Start)/req.Step + 1; steps > MaxSteps && !allTime {
 		return badRequest("the range has %d steps; the limit is %d", steps, MaxSteps)
 	}

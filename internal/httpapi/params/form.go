@@ -1,4 +1,3 @@
-// Package params reads the parameters of HTTP requests, within limits on their size and on the cost of parsing them.
 package params
 
 import (

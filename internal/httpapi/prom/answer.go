@@ -30,11 +30,12 @@ const (
 
 // An answer writes a query's result as Prometheus's JSON. The status comes last, since only then is it known.
 type answer struct {
+	elements // its series
+
 	response http.ResponseWriter
 	out      *respond.Compressor
 	ledger   *flow.Ledger
 	isRange  bool
-	limit    int // of series; 0 means none
 	held     int // bytes
 
 	req       stream.Query
@@ -44,12 +45,10 @@ type answer struct {
 	coverage  coverage
 	ignored   string // the warning of params.Form.Ignored
 
-	decoder   chunk.Decoder
-	buffer    *flow.Buffer // holds text, unless that has outgrown it
-	text      []byte       // not sent yet
-	key       series.Key   // of the last series
-	count     int
-	truncated bool
+	decoder chunk.Decoder
+	buffer  *flow.Buffer // holds text, unless that has outgrown it
+	text    []byte       // not sent yet
+	key     series.Key   // of the last series
 
 	// sending is called before each write to the client.
 	sending func()
@@ -134,23 +133,10 @@ func (a *answer) add(piece stream.Record) error {
 	case a.plan.Order != nil:
 		rank := a.plan.Order.Element(piece.Key(), points.Values)
 		return a.hold(element{rank, appendElement(nil, piece.Key(), points)})
-	case a.beginSeries():
+	case a.admit(&a.text):
 		a.text = appendElement(a.text, piece.Key(), points)
 	}
 	return a.flushIfFull()
-}
-
-// beginSeries reports whether the limit allows one more.
-func (a *answer) beginSeries() bool {
-	if a.limit > 0 && a.count == a.limit {
-		a.truncated = true
-		return false
-	}
-	if a.count > 0 {
-		a.text = append(a.text, ',')
-	}
-	a.count++
-	return true
 }
 
 // addRun adds points to a matrix. Its last series stays open, since more of it may follow.
@@ -158,7 +144,7 @@ func (a *answer) addRun(key series.Key, points chunk.Samples) {
 	opening := ",["
 	if !bytes.Equal(key, a.key) {
 		a.endRun()
-		if !a.beginSeries() {
+		if !a.admit(&a.text) {
 			return
 		}
 		a.key, opening = append(a.key, key...), `,"values":[[`
@@ -222,7 +208,7 @@ func (a *answer) addSorted(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	for _, e := range a.unsorted {
-		if !a.beginSeries() {
+		if !a.admit(&a.text) {
 			break
 		}
 		a.text = append(a.text, e.text...)

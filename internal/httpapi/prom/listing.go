@@ -175,13 +175,12 @@ const listOpening = `{"data":[`
 
 // A list writes the envelope's data, up to its closing bracket.
 type list struct {
+	elements
+
 	out     *respond.Compressor
 	content stream.Content
-	limit   int // 0 means none
 
 	text      []byte // not sent yet
-	count     int
-	truncated bool
 	overrides stream.OverrideSet
 	coverage  coverage
 	ignored   string // the warning of params.Form.Ignored
@@ -210,14 +209,9 @@ func (l *list) copy(ctx context.Context, source backend.Source) error {
 }
 
 func (l *list) add(name series.Key) error {
-	if l.limit > 0 && l.count == l.limit {
-		l.truncated = true
+	if !l.admit(&l.text) {
 		return nil
 	}
-	if l.count > 0 {
-		l.text = append(l.text, ',')
-	}
-	l.count++
 	if l.content == stream.Keys {
 		l.text = name.AppendJSON(l.text)
 	} else {

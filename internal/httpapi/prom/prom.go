@@ -1,5 +1,13 @@
 // Package prom serves Prometheus's protocols for stored series: PromQL queries, remote read,
 // deletions, and the lists of series, label names and label values. Package ingest has remote write.
+//
+// Answers are streamed, and these formats have no trailer. So a handler holds back the start of its answer, to give
+// most failures a proper status. After a later failure it says so in the body and cuts the connection, so that no
+// client can take the answer for whole.
+//
+// For example, a list of label values whose shard fails midway ends like this, without HTTP's final chunk:
+//
+//	{"data":["f1","f2"],"status":"error",...}
 package prom
 
 import (

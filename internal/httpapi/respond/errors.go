@@ -1,4 +1,12 @@
 // Package respond writes HTTP responses: errors, and streams whose readers may stall.
+//
+// A reader that stops cannot hold a server's memory for ever, since a [Writer] gives each write a deadline. [Error] is
+// only for a response that has not begun. One that fails later is aborted, so that it never looks whole.
+//
+//	if err != nil {
+//		respond.Error(w, err)
+//		return
+//	}
 package respond
 
 import (

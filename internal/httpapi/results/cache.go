@@ -1,17 +1,3 @@
-// Package results spares the cluster PromQL work that it has done already. It computes identical queries that wait
-// together only once (share.go), and remembers the results of costly ones.
-//
-// A result is kept with a record of its input, which two replicas of each shard gave before it was computed. It is
-// used again only if they give the same once more, after the new query has begun. So it is as fresh
-// as a computed one, and nothing has to tell the cache of a write, an edit, expiry, a loss or a split.
-//
-// Today's samples change all the time, so the steps that read them are always computed. For "the last 30 days":
-//
-//	first time     [ computed, and kept ............... | computed ]
-//	an hour later      [ remembered ................... | computed ... ]
-//	                                                 midnight UTC
-//
-// A shorter range is remembered up to the last few minutes in the same way (recent.go).
 package results
 
 import (

@@ -18,6 +18,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -232,6 +233,7 @@ func describe(records func(func(stream.Record, error) bool), plan *promql.Plan) 
 }
 
 func TestModelOfTheCache(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	var hits, lookups float64
 	for seed := range 2 * len(expressions) {

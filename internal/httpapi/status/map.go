@@ -117,7 +117,7 @@ const maxNamed = 6
 // remedy names the command that ends a fork of the map, or the waits for nodes which do not answer, if it would end any.
 func (c *Cluster) remedy() string {
 	if c.Map != nil && len(c.Map.Lines) > 0 {
-		return "Keep the line of the map that the cluster has been using, and not that of nodes which have returned. " +
+		return "The map has forked. Keep the copy that the cluster has been using, and not that of nodes which have returned. " +
 			"Name its node: sluice override --server URL --all --accept-data-loss --keep-map NODE"
 	}
 	if c.mayBeCutOff() {

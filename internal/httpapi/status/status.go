@@ -1,5 +1,11 @@
 // Package status shows operators the state of a cluster, and cancels queries.
 // It gathers reports through the tree, and serves them as JSON, text and a page.
+//
+// No server talks to every node, and a silent node delays the answer only for a bounded time. For example, if a mid is
+// frozen, [Service.Gather] asks that mid's leaves directly, and lists the mid as unreachable:
+//
+//	cluster := service.Gather(ctx)
+//	err := cluster.WriteText(os.Stdout, false)
 package status
 
 import (

@@ -1,5 +1,8 @@
 // Package task serves in-cluster exports, backups and restores. A root passes the driver's messages on to the worker that
 // they name, over the links between nodes. Every query server can be both.
+//
+// A root keeps no state of a task, and a task lasts only as long as the driver's request. For example, if the driver is
+// killed, the root cancels its call, and the worker frees the task's memory. Package format/task defines the messages.
 package task
 
 import (

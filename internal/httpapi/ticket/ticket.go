@@ -4,6 +4,9 @@
 // clients name each attempt, and withdraw it if they get no answer. Any other client is first
 // answered with 428 and a short-lived ticket, and repeats its request with that ticket.
 // Package write issues and checks the tickets; this package words the answer.
+//
+// For example, a plain POST to delete_series changes nothing, and [Offer] answers it with the header X-Sluice-Ticket
+// and a curl command that repeats it.
 package ticket
 
 import (

@@ -1,5 +1,8 @@
 // Package withdraw lets a client take back a request that changes data, and that got no answer.
 // The shards decide whether such a request still counts: see package withdrawal.
+//
+// For example, a client sends a deletion with X-Sluice-Attempt: epoch:1:k3, and hears nothing. It posts that name here.
+// Once it has the 204, the deletion can change nothing more, wherever it is held up.
 package withdraw
 
 import (

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
 )
@@ -13,7 +14,7 @@ import (
 // and asks unless just one fits, and no part of the rows would fit only the other.
 func (l *layout) learnDash(c *column, first head) error {
 	if !c.most(isSpeltAsRange) {
-		return nil
+		return l.checkLongDash(c)
 	}
 	cells := slices.DeleteFunc(slices.Clone(c.sample), func(text string) bool { return !isSpeltAsRange(text) })
 	// Only these have two meanings, and a correction may have no others.
@@ -23,10 +24,12 @@ func (l *layout) learnDash(c *column, first head) error {
 	ranges, offsets := fitRanges(doubtful) || isSteadyClock, fitOffsets(cells)
 	// The times of several zones fit neither way. They are offsets only if no part of them could pass for ranges.
 	areOffsetsOfZones := len(doubtful) == len(cells) && !slices.ContainsFunc(cells, func(text string) bool { return fitRanges([]string{text}) })
+	// Ranges of several days may overlap, and that of autumn's repeated hour may be empty. So offsets need a cell that is too long for one.
+	areOffsets := (offsets || areOffsetsOfZones) && slices.ContainsFunc(cells, isTooLongForRange) && !l.zoneRulesOut(cells[0])
 	switch {
 	case len(doubtful) == 0:
 		c.ranges = true
-	case l.AfterDash == "" && ranges && offsets, l.AfterDash == "" && !ranges && !offsets && !areOffsetsOfZones:
+	case l.AfterDash == "" && ranges && offsets, l.AfterDash == "" && !ranges && !areOffsets:
 		return askAboutDash(fmt.Sprintf("the column %s %s", list(c), l.cite(c, doubtful[0], first)))
 	case l.AfterDash == dashOffset && len(doubtful) < len(cells):
 		return fmt.Errorf("the column %s has ranges that can't end in an offset, so %s %s does not fit it", list(c), dashFlag, dashOffset)
@@ -37,6 +40,38 @@ func (l *layout) learnDash(c *column, first head) error {
 		c.ranges = l.AfterDash == dashEnd || l.AfterDash == "" && ranges
 	}
 	return nil
+}
+
+// checkLongDash asks about cells like 10:30–05:00, where an editor may have lengthened the sign of an offset.
+func (l *layout) checkLongDash(c *column) error {
+	var cells []string
+	for _, text := range c.sample {
+		if short := strings.Replace(text, "–", "-", 1); short != text && isSpeltAsRange(short) {
+			cells = append(cells, short)
+		}
+	}
+	if l.AfterDash == dashEnd || !fitOffsets(cells) || !slices.ContainsFunc(cells, isTooLongForRange) {
+		return nil
+	}
+	return &Question{
+		Reason:  fmt.Sprintf("the column %s has a long dash, as ranges do, but what follows it looks like an offset from UTC", list(c)),
+		Choices: []Choice{{"ranges, each read as its start", []string{dashFlag, dashEnd}}},
+		Hint:    "If those are offsets, replace each long dash by a minus sign.",
+	}
+}
+
+// zoneRulesOut reports whether the user has stated a zone that is never as far behind UTC as the end of a cell would say.
+// UTC rules out nothing, since a mapping file must name some zone.
+func (l *layout) zoneRulesOut(text string) bool {
+	if l.Zone == nil || l.Zone == time.UTC {
+		return false
+	}
+	_, to, _ := cutRange(text)
+	has := func(month time.Month) bool {
+		_, seconds := time.Date(2025, month, 1, 0, 0, 0, 0, l.Zone).Zone() // the cell may have no date
+		return int64(seconds)*1000 == -to
+	}
+	return !has(time.January) && !has(time.July)
 }
 
 // checkRange refuses a range with its date that by itself would be read as a time with an offset. learnDash sees only some rows.
@@ -71,9 +106,10 @@ func cutRange(text string) (from, to int64, ok bool) {
 	return start.Millis, end.Millis, startErr == nil && endErr == nil
 }
 
+// isSpeltAsRange reports whether a cell's last minus sign may part a range. In "10:00 to 11:00-03:00" it can't.
 func isSpeltAsRange(text string) bool {
 	_, _, ok := cutRange(text)
-	return ok && (!cell.IsTime(text) || cell.IsTime(rangeStart(text)))
+	return ok && !cell.IsRangeOfClocks(text) && (!cell.IsTime(text) || cell.IsTime(rangeStart(text)))
 }
 
 func rangeStart(text string) string { return text[:strings.LastIndexByte(text, '-')] }
@@ -84,13 +120,19 @@ func mayEndInOffset(text string) bool {
 	return to <= 12*hourMillis && (cell.IsTime(text) || cell.IsClock(text))
 }
 
-// fitRanges reports whether the cells may be parts of a day. Those have up to 12 hours, and do not overlap.
+// isTooLongForRange reports whether a cell would last for over 12 hours.
+func isTooLongForRange(text string) bool {
+	from, to, _ := cutRange(text)
+	return sinceMidnight(to-from) > 12*hourMillis
+}
+
+// fitRanges reports whether the cells may be parts of one day. Those are neither empty nor too long, and do not overlap.
 func fitRanges(cells []string) bool {
 	lengths := make(map[int64]int64)
 	for _, text := range cells {
 		from, to, _ := cutRange(text)
 		length := sinceMidnight(to - from)
-		if length == 0 || length > 12*hourMillis || lengths[from] != 0 && lengths[from] != length {
+		if length == 0 || isTooLongForRange(text) || lengths[from] != 0 && lengths[from] != length {
 			return false
 		}
 		lengths[from] = length

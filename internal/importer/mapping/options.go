@@ -1,16 +1,3 @@
-// Package mapping turns the rows of a table into samples, whatever the table's format.
-//
-// It follows one rule: the header and the user's [Options] decide the role of every column, and cells can only refuse.
-// A part of a table is therefore read as the whole is, or not at all.
-//
-// The work has three steps:
-//
-//  1. assignRoles gives each column its role, from a [Statement] or from one of the reserved names in names.go.
-//  2. The first rows show how the times are spelt, and may contradict a role that the user has not stated.
-//  3. A [Reader] maps all rows by the resulting layout, on several cores, and refuses any that do not fit.
-//
-// A refusal that a flag can settle is a [Question], which lists the flags for each way to read the table. The types of
-// cells are used to word questions and to write a [Draft]. They never change what is saved.
 package mapping
 
 import (

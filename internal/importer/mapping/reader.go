@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -62,6 +63,9 @@ var ErrNoRows = errors.New("the table has no rows")
 func NewReader(source table.Source, o Options) (*Reader, error) {
 	r := &Reader{source: source}
 	schema := source.Schema()
+	if err := o.checkHiddenIndex(schema); err != nil {
+		return nil, err
+	}
 	r.parser = cell.Parser{Told: o.Dialect, Known: o.Dialect}
 	r.parser.PreferPoint = prefersPoint(schema)
 	first, ended, err := readHead(source)
@@ -82,6 +86,19 @@ func NewReader(source table.Source, o Options) (*Reader, error) {
 		r.start(func() (*table.Batch, error) { return batch, nil })
 	}
 	return r, nil
+}
+
+// checkHiddenIndex refuses a table whose rows may be told apart by an index that is not among its columns.
+func (o Options) checkHiddenIndex(schema table.Schema) error {
+	name := schema.HiddenIndex
+	if name == "" || o.drops(name) || slices.Contains(schema.Names, name) {
+		return nil
+	}
+	return &Question{
+		Reason:  fmt.Sprintf("pandas has written the index %.60q not as a column, and it may say whose the readings are", name),
+		Choices: []Choice{{Meaning: "without that index", Flags: []string{"--drop-label", name}}},
+		Hint:    "To keep it, call reset_index() before writing the file.",
+	}
 }
 
 // prefersPoint reports whether 1.234 is a fraction unless a cell shows otherwise.

@@ -54,8 +54,11 @@ var clockInName, numberInName = sync.OnceValue(func() *regexp.Regexp {
 
 var dottedHalf = regexp.MustCompile(`(?i)\b([ap])\. ?m\.`)
 
+// obisCode matches the name of a meter's register, such as 1-0:32.24.0, which could pass for a range of times.
+var obisCode = regexp.MustCompile(`\d-\d+:\d+\.\d+\.\d`)
+
 func slotNameOf(c *column) (_ slotName, ok bool) {
-	if c.unnamed || c.folder || c.twinOf != nil || !hasDigit(c.header) {
+	if c.unnamed || c.folder || c.twinOf != nil || !hasDigit(c.header) || obisCode.MatchString(c.header) {
 		return slotName{}, false
 	}
 	header := dottedHalf.ReplaceAllString(c.header, "${1}m")

@@ -142,6 +142,8 @@ func offsetInName(name string) (_ *int64, unclear bool) {
 		return new(int64), false
 	case isUTC || sign == "" || sign == "±" || !isZoneOffset(millis):
 		return nil, true
+	case strings.Contains(strings.ToLower(name), "etc/gmt"): // whose sign is the reverse, which not every writer knows
+		return nil, true
 	}
 	return &millis, false
 }

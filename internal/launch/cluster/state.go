@@ -31,6 +31,16 @@ type State struct {
 	Nodes     []Node   `json:"nodes"`
 }
 
+// OwnRoot returns the URL of a root among the Nodes, or else the first root's. That may be in a site which is lost.
+func (s *State) OwnRoot() string {
+	for _, n := range s.Nodes {
+		if n.Role == topology.Root {
+			return n.URL
+		}
+	}
+	return s.URL
+}
+
 // A Node is the latest process of one node, which may have ended since.
 type Node struct {
 	Name  string        `json:"name"`

@@ -2,6 +2,9 @@
 //
 // The log is the process's standard error, so that it gets the runtime's last words too. So to rotate
 // it, the descriptor itself must move to the new file, which a library's writer cannot do.
+//
+// For example, at 8 MiB leaf-0.log becomes leaf-0.log.1, in place of the last one. So a node's logs never take much
+// more than twice that.
 package logfile
 
 import (

@@ -3,6 +3,10 @@
 // They lie outside the range that the OS gives to outgoing connections, and are shared in
 // blocks, with no registry: a block is taken only if all of it is free. So one listener holds
 // a block for its stopped neighbours. Where there may be none, a guard on its first port does that.
+//
+//	var guard ports.Guard
+//	defer guard.Release()
+//	addresses, err := guard.Claim(19)
 package ports
 
 import (

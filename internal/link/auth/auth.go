@@ -1,5 +1,14 @@
 // Package auth decides who may do what: TLS for clients, mutual TLS between
 // nodes, and tokens for reading, writing and administering.
+//
+// Nodes never keep a token, but only its hash. A link needs a certificate of the cluster's own authority. A request is
+// refused as unauthorized only if its token is known to be bad. If the node cannot tell, it answers unavailable, so
+// that senders keep their samples.
+//
+// [Issue] fills a folder with credentials, a [Folder] holds one node's and can reload them, and a [Guard] checks
+// requests:
+//
+//	account, err := guard.Check(request, access)
 package auth
 
 import (

@@ -1,5 +1,12 @@
 // Package feed is the sending side of every edge of the tree. It turns a source
 // of records into frames, as fast as the receiver's credit allows.
+//
+// A [Pump] sends no byte without credit, and keeps only a cursor of what it has sent. So it can park a source, by
+// closing it to free its memory, and later open it again at that cursor.
+//
+// For example, a storage node's [Server] gets an [OpenRequest] from a leaf, and pumps a scan until the first credit is
+// spent. If the reader is slow, the pump parks the scan. When more credit comes, the [Opener] starts a new scan after
+// the last record.
 package feed
 
 import (

@@ -121,6 +121,7 @@ func (l *link) serve(plain net.Conn, first bool) {
 		l.near.Store(true)
 	}
 	socket.RetransmitSooner(plain)
+	socket.LimitBackoff(plain)
 	socket.SkipLocalPacing(plain)
 	secured, isSecure := plain.(*tls.Conn)
 	if isSecure && !l.noteCertificate(secured) {

@@ -1,9 +1,3 @@
-// Package transport connects nodes. A link between two nodes carries any number
-// of exchanges: streams, which flow against credit, and calls.
-//
-// A link's reader never waits for a consumer: a stream's frames land in memory
-// that was reserved when their credit was granted, and a call that cannot be
-// reserved is skipped and refused. So exchanges cannot block each other.
 package transport
 
 import (

@@ -1,5 +1,11 @@
 // Package wire defines the calls that a replica answers, and their encodings.
 // Rare calls are JSON; those that carry samples are binary.
+//
+// Query servers and storage nodes do not import each other, and meet only here. The last release must be able to read
+// these messages during an upgrade, so a field never changes its meaning.
+//
+// For example, a query server encodes a batch with [WriteRequest.Append], and the leader reads it with
+// [ParseWriteRequest], without copying the samples.
 package wire
 
 import (

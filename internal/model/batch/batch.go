@@ -4,6 +4,8 @@
 // A batch is a sequence of items, so batches can be joined by appending one to another.
 // It is gathered from many requests, so a series may appear in several items, with times
 // that repeat or go back. Items take effect in their order.
+//
+//	items = batch.AppendSample(items, id, time, value)
 package batch
 
 import (

@@ -1,4 +1,10 @@
 // Package calendar counts days and months in a time zone, where a day may have 23 or 25 hours. Times are Unix milliseconds.
+//
+// A [Zone] carries its rules with it, so all nodes compute one result by the same rules, whatever tzdata they have. A
+// nil Zone is UTC.
+//
+//	oslo, err := calendar.Load("Europe/Oslo", "")
+//	days := calendar.NewTicks(midnight, 24*60*60*1000, oslo)
 package calendar
 
 import (

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/vector"
 )
@@ -85,6 +86,7 @@ func requireVersion1(t testing.TB, e *Encoder, d *Decoder, s Samples) {
 }
 
 func TestRoundTripOfRandomChunks(t *testing.T) {
+	long.Only(t)
 	r := rand.New(rand.NewPCG(1, 2))
 	odd := []float64{
 		math.NaN(), math.Float64frombits(series.StaleNaN), math.Float64frombits(series.ContestedNaN),
@@ -239,7 +241,7 @@ func TestSizes(t *testing.T) {
 	}
 }
 
-// example is the chunk that docs/chunk-format.md takes apart.
+// example is the chunk that the package comment takes apart.
 const example = "0102050100c0f6cdedee66c0a907050103fee702002a100106"
 
 func TestFormatIsStable(t *testing.T) {

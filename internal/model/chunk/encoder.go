@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// Version is the newest version of the format, which docs/chunk-format.md specifies.
+	// Version is the newest version of the format, which the package comment specifies.
 	// A chunk's first byte is the oldest version that has all that it uses.
 	Version = 2
 	// MaxBytes bounds the size of a chunk that an Encoder makes.

@@ -131,7 +131,7 @@ func TestRoundTripOfRandomReadings(t *testing.T) {
 	}
 }
 
-// examples2 are the chunks of version 2 that docs/chunk-format.md takes apart.
+// examples2 are the chunks of version 2 that the package comment takes apart.
 var examples2 = []struct {
 	hex    string
 	values []float64

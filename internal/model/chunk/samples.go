@@ -1,4 +1,3 @@
-// Package chunk holds runs of samples, and encodes them compactly and bit for bit.
 package chunk
 
 import "slices"

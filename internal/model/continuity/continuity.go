@@ -3,6 +3,10 @@
 // A log is known by its outline: some committed entries, in order, which end with the last. When a shard starts
 // from disks that may be old, its term leaps by a random amount, so two histories use different terms from where
 // they part. An outline has the entries on both sides of each leap.
+//
+// For example, an export has recorded that entry 100 has the term 7. The log now has the term 7 through entry 90, and
+// 5,000 from entry 91 on. [Holds] finds that the two have [Diverged], so that export may be the only copy of some
+// writes. Only [Held] ever lets a copy go.
 package continuity
 
 import "slices"

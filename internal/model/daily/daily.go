@@ -1,5 +1,8 @@
 // Package daily describes the exports that come back every day, and decides which of them a cluster prepares for.
 // All of it is a hint: storage keeps excerpts for these jobs, and no answer depends on them.
+//
+// For example, after tonight's export [Learn] adds its [Job] to the known ones, behind those that have run on several
+// nights. So a newcomer never displaces a job that recurs. [Served] then says which jobs get excerpts.
 package daily
 
 import (

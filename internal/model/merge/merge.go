@@ -1,4 +1,12 @@
 // Package merge joins sorted streams into one.
+//
+// The merge is a loser tree that holds one record of each input, and never looks inside a chunk. It yields a record
+// only once every other input has shown a later one or has ended. If an input fails, the merge fails before its next
+// record, so its output never has a gap.
+//
+//	merged := merge.New(inputs...)
+//	defer merged.Close()
+//	record, err := merged.Next()
 package merge
 
 import (

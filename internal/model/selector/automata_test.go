@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 func withoutTable(t *testing.T, m Matcher) *Compiled {
@@ -36,6 +38,7 @@ func randomPattern(random *rand.Rand) string {
 }
 
 func TestEveryKindOfMatcherAgreesWithPackageRegexp(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	random, kinds := rand.New(rand.NewPCG(1, 2)), make(map[string]int)
 	for range 20_000 {
@@ -99,6 +102,7 @@ func chinese() (letters string) {
 }
 
 func TestWhatUsersBringTakesOneStepForEachCharacter(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, pattern := range []string{
 		".*", ".+", "m.*", `\d+`, `\pL+`, `.*-[0-9a-f]{8}`, `.*7.{3}`, `\w{1,64}`, `(?i).*north.*side.*|.*south.*side.*`,

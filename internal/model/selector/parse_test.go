@@ -6,9 +6,12 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 func TestParseExprAgreesWithPrometheus(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	random, p, valid := rand.New(rand.NewPCG(1, 2)), parser.NewParser(parser.Options{}), 0
 	pick := func(some ...string) string { return some[random.IntN(len(some))] }

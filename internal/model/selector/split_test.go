@@ -8,9 +8,12 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 func TestASplitFilterPicksTheSameSeries(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	random, split := rand.New(rand.NewPCG(5, 6)), 0
 	for range 60_000 {

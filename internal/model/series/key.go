@@ -1,4 +1,10 @@
 // Package series defines how a series is named, ordered and checksummed.
+//
+// A [Key] encodes a label set so that comparing bytes gives Prometheus's order of series. A [Cursor] is a position in
+// that order, an [ID] stands for a key in writes, and a [Tally] computes a result's counts and checksum. All of these
+// are stored or public formats, so none may change.
+//
+//	key, err := series.NewKey(series.Label{Name: "__name__", Value: "volts"})
 package series
 
 import (

@@ -1,6 +1,11 @@
 package stream
 
-import "kestrelgrid.example/sluice/internal/model/calendar"
+import (
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/calendar"
+)
 
 // A Query is a client's question to a root. Without PromQL and Step it asks for the stored
 // samples that its Request describes. Otherwise the root compiles it into a plan, and the
@@ -51,6 +56,19 @@ const TimeWeighted Agg = "twa"
 
 // LooksBack reports whether a step's point can depend on samples from before the step.
 func (a Agg) LooksBack() bool { return a == "" || a == TimeWeighted }
+
+// End returns where a range from start to end stops, if it is asked for now. A time-weighted
+// mean stops at the present, or each series' last sample would hold in time that has not come.
+func (a Agg) End(start, end int64, now time.Time) (int64, error) {
+	switch present := now.UnixMilli(); {
+	case a != TimeWeighted:
+		return end, nil
+	case start > present:
+		return 0, fault.New(fault.BadRequest, "agg twa counts only time that has passed, and the range begins in the future; use avg for a forecast")
+	default:
+		return min(end, present), nil
+	}
+}
 
 // Ticks returns the times of q's steps, given its zone.
 func (q Query) Ticks(zone *calendar.Zone) calendar.Ticks {

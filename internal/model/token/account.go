@@ -32,7 +32,7 @@ func newAccount(t Token) *Account {
 	a := new(Account)
 	a.valid, a.revoke = context.WithCancelCause(context.Background())
 	a.series.token, a.series.origin = &a.token, time.Now()
-	a.queries.token, a.queries.jobs = &a.token, map[string][]*place{}
+	a.queries.token, a.queries.jobs = &a.token, map[string][]*jobPlace{}
 	a.scope, _ = t.Rights.Scope() // it has been validated, and would otherwise allow nothing
 	a.filter = sync.OnceValue(func() selector.Filter {
 		filter, _ := a.scope.Filter() // likewise

@@ -35,11 +35,11 @@ const (
 	fullWeight, lightWeight, placeWeight = 12, 1, 3 * fullWeight
 )
 
-// A place has those parts of a job that count as one large query.
-type place struct{ queries, tasks []*Part }
+// A jobPlace has those parts of a job that count as one large query.
+type jobPlace struct{ queries, tasks []*Part }
 
 // add reports whether there was room.
-func (p *place) add(part *Part) bool {
+func (p *jobPlace) add(part *Part) bool {
 	if part.Kind == Task {
 		p.tasks = append(p.tasks, part)
 	} else {
@@ -53,15 +53,15 @@ func (p *place) add(part *Part) bool {
 	return fits
 }
 
-func (p *place) remove(part *Part) {
+func (p *jobPlace) remove(part *Part) {
 	is := func(other *Part) bool { return other == part }
 	p.queries, p.tasks = slices.DeleteFunc(p.queries, is), slices.DeleteFunc(p.tasks, is)
 }
 
-func (p *place) isEmpty() bool { return len(p.queries)+len(p.tasks) == 0 }
+func (p *jobPlace) isEmpty() bool { return len(p.queries)+len(p.tasks) == 0 }
 
 // weightBeyond returns that of the queries which read the series just after key.
-func (p *place) weightBeyond(key series.Key) (weight int) {
+func (p *jobPlace) weightBeyond(key series.Key) (weight int) {
 	for _, q := range p.queries {
 		switch {
 		case bytes.Compare(key, q.After) < 0 || len(q.Through) > 0 && bytes.Compare(key, q.Through) >= 0:

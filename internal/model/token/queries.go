@@ -21,7 +21,7 @@ type QueryQuota struct {
 	waiting, refused atomic.Int64
 
 	mu    sync.Mutex
-	jobs  map[string][]*place
+	jobs  map[string][]*jobPlace
 	taken int64 // places in all
 }
 
@@ -53,12 +53,12 @@ func (q *QueryQuota) enter(job string, part *Part, ahead int64) (leave func()) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	i := slices.IndexFunc(q.jobs[job], func(p *place) bool { return p.add(part) })
+	i := slices.IndexFunc(q.jobs[job], func(p *jobPlace) bool { return p.add(part) })
 	if i < 0 {
 		if limit := q.token.Load().MaxExports; limit > 0 && q.taken+ahead >= limit {
 			return nil
 		}
-		i, q.jobs[job] = len(q.jobs[job]), append(q.jobs[job], new(place))
+		i, q.jobs[job] = len(q.jobs[job]), append(q.jobs[job], new(jobPlace))
 		q.jobs[job][i].add(part)
 		q.taken++
 	}
@@ -66,14 +66,14 @@ func (q *QueryQuota) enter(job string, part *Part, ahead int64) (leave func()) {
 	return func() { q.leave(job, p, part) }
 }
 
-func (q *QueryQuota) leave(job string, p *place, part *Part) {
+func (q *QueryQuota) leave(job string, p *jobPlace, part *Part) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if p.remove(part); !p.isEmpty() {
 		return
 	}
 	q.taken--
-	if q.jobs[job] = slices.DeleteFunc(q.jobs[job], (*place).isEmpty); len(q.jobs[job]) == 0 {
+	if q.jobs[job] = slices.DeleteFunc(q.jobs[job], (*jobPlace).isEmpty); len(q.jobs[job]) == 0 {
 		delete(q.jobs, job)
 	}
 }

@@ -1,4 +1,10 @@
 // Package token defines named tokens, their rights and limits, and a node's account of what each has done.
+//
+// Nodes keep only the [Hash] of a secret. A [Set] keeps its revoked tokens, and sets are only ever united, so an old
+// disk cannot undo a revocation.
+//
+// For example, a node looks a request's token up in its [Registry], and gets the token's [Account]. That counts the new
+// series of a write, and refuses those beyond the hour's limit.
 package token
 
 import (

@@ -1,4 +1,13 @@
 // Package topology describes a cluster: its nodes, and the default shape of its tree.
+//
+// A [Topology] is the file that all nodes share, together with a [Layout], which says how healing and growth have
+// changed the cluster since. A node with an old layout may be slow to find a shard's replicas, but is never misled,
+// because the replicas say themselves who votes.
+//
+// A process keeps its current topology in a [Holder]. A query or a call takes one snapshot, and works on that to its
+// end:
+//
+//	t := holder.Snapshot()
 package topology
 
 import (

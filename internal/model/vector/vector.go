@@ -9,6 +9,8 @@
 // Integer arithmetic wraps. A line is the points start + (i+1)×step, from i = 0.
 // A loop's output may be the very memory of its input, but not overlap it otherwise.
 // The plain loops take four elements a turn, which the compiler does not do by itself.
+//
+//	vector.Pack(dst, residuals, 3) // three bits for each
 package vector
 
 //go:generate go run -C ../../dev/asmgen . -pkg vector -out ../../model/vector/assembly_amd64.s -stubs ../../model/vector/assembly_amd64.go

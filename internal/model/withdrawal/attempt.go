@@ -4,6 +4,10 @@
 // sent it elsewhere and went on, the first copy could undo whatever was done next. So the client names each
 // attempt, and withdraws one that got no answer before it makes the next. The withdrawal is an entry in
 // every shard's log, and a leader appends nothing for an attempt that its log has withdrawn.
+//
+// A withdrawn attempt must be refused for ever, by a [List] of bounded size. So names have epochs. For example, when
+// its list is full of names like epoch:1:k3, a shard ends epoch 1, forgets those names, and refuses all of that epoch.
+// Clients then go on with [NewName] of epoch 2.
 package withdrawal
 
 import (

@@ -1,11 +1,3 @@
-// Package hedge decides when an input of a merge moves to another node.
-//
-// It does no I/O and reads no clock. The caller reports what happened to a Machine, and
-// then opens and closes streams to match Primary and Spare. A wrong decision costs time but
-// never an answer: the input is dry, so any node can go on at its cursor. It costs little
-// time too, since the primary keeps its stream unless the spare delivers first.
-//
-// The scripts in testdata show each rule at work.
 package hedge
 
 import (

@@ -1,7 +1,3 @@
-// Package archive lets a cluster keep its old days only in its backups. docs/archive.md describes it.
-//
-// The store has the mechanism: stubs, and the merge that writes them. This package decides which days get one, from the
-// backups' catalog, and answers for what the stubs need. It only ever reads the bucket.
 package archive
 
 import (

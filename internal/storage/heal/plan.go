@@ -1,11 +1,3 @@
-// Package heal gives a shard a spare in place of a replica that stays away, is drained, or has landed in a peer's rack.
-//
-// It only chooses learners. Each shard's leader then changes its roster when the learner has caught up, and the node
-// that has left empties its disk on the word of the three voters. So no decision here can lose a write.
-//
-// Racks are a preference: a spare in a peer's rack is better than none, and moves again later. Sites are a rule. A
-// spare takes a seat, or begins a new shard, only in a site that has no other replica of that shard. If that site has
-// no spare, the shard stays a pair, a drain or a growth is refused, and Shortages says which site needs how many.
 package heal
 
 import (

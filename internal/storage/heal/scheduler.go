@@ -155,7 +155,7 @@ func (p Plan) apply(l *topology.Layout) {
 // look calls the nodes that are watched, the roots, and the replicas of each shard that has changed since the last time.
 func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *clustermap.Map) map[string]Sighting {
 	watched, layout := Watched(t, m), t.Layout()
-	seen := restingSpares(t, s.seen, s.looks)
+	seen := resting(t, watched, s.seen, s.looks)
 	for _, n := range onLostMachines(t, m) { // an old sighting would pass for the machine's return
 		delete(seen, n.Name)
 	}

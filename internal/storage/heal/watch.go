@@ -11,7 +11,8 @@ import (
 
 // While a large cluster grows, the scheduler watches thousands of nodes, and its layout of half a megabyte changes with each split.
 const (
-	// maxIdleCalls is how many idle spares it calls in one tick.
+	// maxIdleCalls is how many idle nodes it calls in one tick. It cannot keep a link to each, and every handshake
+	// takes time from the shard of its own node.
 	maxIdleCalls = 128
 	// If it calls more than fewNodes, each gets only the layouts that concern it.
 	fewNodes = 64
@@ -36,16 +37,27 @@ func concerns(t *topology.Topology, name string) uint64 {
 	return sum
 }
 
-// restingSpares returns the sightings that stand for another tick: those of the idle spares whose turn it is not.
-func restingSpares(t *topology.Topology, last map[string]Sighting, tick int) map[string]Sighting {
-	idle := slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool {
-		return last[n.Name].Holds == nil || *last[n.Name].Holds != topology.NoSeat
-	})
-	resting, turns := map[string]Sighting{}, (len(idle)+maxIdleCalls-1)/maxIdleCalls
+// resting returns the sightings that stand for another tick: those of the idle nodes whose turn it is not.
+func resting(t *topology.Topology, watched []*topology.Node, last map[string]Sighting, tick int) map[string]Sighting {
+	idle := slices.DeleteFunc(slices.Clone(watched), func(n *topology.Node) bool { return !isIdle(t, n, last[n.Name]) })
+	stand, turns := map[string]Sighting{}, (len(idle)+maxIdleCalls-1)/maxIdleCalls
 	for i, n := range idle {
 		if i%turns != tick%turns {
-			resting[n.Name] = last[n.Name]
+			stand[n.Name] = last[n.Name]
 		}
 	}
-	return resting
+	return stand
+}
+
+// isIdle reports whether a watched node works, and has no part in any move. It is an empty spare, or a fenced replica
+// that is catching up by itself, as all of a site's do when that returns.
+func isIdle(t *topology.Topology, n *topology.Node, last Sighting) bool {
+	switch {
+	case last.Holds == nil || *last.Holds != n.Seat():
+		return false
+	case n.IsSpare():
+		return true
+	default:
+		return n.Shard < t.Shards && t.Learner(n.Shard) == nil && t.Heirs(t.NextChild(n.Shard)) == nil
+	}
 }

@@ -1,6 +1,9 @@
 // Package learn takes a daily job from the root that has served it to the stores that keep its excerpts.
 // The root puts it into the map's layout, which travels down the tree, and the leaves pass that on to storage.
 // No export waits for any of this.
+//
+// For example, the root's [Recorder] hears that {plan="p07"} was exported for a day in Oslo. Each leaf's [TellStorage]
+// passes that on, and [Review] then has the store plan its excerpts.
 package learn
 
 import (

@@ -4,6 +4,9 @@
 // It also records up to when an operator has acknowledged the shard's losses.
 //
 // The times are in the map, and each disk has a copy. So no export waits for the map, and one that is rebuilt gets them back.
+//
+// Each time only rises. For example, a replica on an empty disk has no [Record], and [Record.Keep] fetches the times
+// from the map. After the map is rebuilt, the same call gives them back to it.
 package lineage
 
 import (

@@ -18,7 +18,7 @@ func Acknowledge(ctx context.Context, cfg Config, losses map[int]int64) error {
 	shards := slices.Sorted(maps.Keys(losses))
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	each(shards, func(_, shard int) {
+	cfg.each(shards, func(_, shard int) {
 		times := clustermap.Lineage{Acknowledged: losses[shard]}
 		if _, err := cfg.Placer.Do(ctx, placer.Request{Shard: shard, Lineage: times}); err != nil {
 			fail(fmt.Errorf("the loss of shard %d is not acknowledged: %w", shard, err))

@@ -44,8 +44,8 @@ func (cfg Config) chooseFounding(s *shardSurvey) (kept raft.Founding, others []r
 	t := cfg.Topology
 	for child := t.FirstShards(); child < t.Shards && len(others) > 0; child++ {
 		if f := raft.Founding(t.Layout().SeatedAt[child].Founding); t.Parent(child) == s.shard && slices.Contains(others, f) {
-			return 0, nil, fmt.Errorf("its founding at %s has split off shard %d, and cannot be given up; "+
-				"keep that one, and the disks of the other are set aside", f, child)
+			return 0, nil, fmt.Errorf("the data that was initialized at %s has since been split to make shard %d, and cannot be given up; "+
+				"keep that data, and the other disks are set aside", f, child)
 		}
 	}
 	return kept, others, err
@@ -61,8 +61,8 @@ func (fs foundings) choose(keep Choice) (kept raft.Founding, others []raft.Found
 	case keep == KeepLast:
 		return all[len(all)-1], all[:len(all)-1], nil
 	default:
-		return 0, nil, fmt.Errorf("it was founded more than once, as when `sluice init` is run again: %s; "+
-			"add --keep-founding first or last, and the disks of any other are set aside", fs)
+		return 0, nil, fmt.Errorf("it was initialized more than once, as when `sluice init` is run again: %s; "+
+			"choose the data to keep with --keep-founding first or last, and the other disks are set aside", fs)
 	}
 }
 

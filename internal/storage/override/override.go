@@ -1,5 +1,11 @@
 // Package override is an operator's way out of a disaster. It reseeds each shard that cannot go on from the replicas
 // that answer, and gives up whatever only the others had. It runs on a query server.
+//
+// It never gives up a replica that answers the server or a peer, and it leaves alone a shard that can go on by itself.
+//
+// For example, all three replicas lose power, and C stays dead. [Run] gets a [Survey] from A and B, freezes them, and
+// has the map record a new history that goes on from the better of their logs. Reads then warn of a possible loss,
+// until [Acknowledge].
 package override
 
 import (
@@ -41,9 +47,10 @@ type Freeze struct {
 }
 
 const (
-	// Shards are taken maxShards at a time, and replicas that are gone must not take long.
-	maxShards   = 128
-	callTimeout = 3 * time.Second
+	// Shards are taken as many at a time as the server has memory for, and at least minShards. With a site dead,
+	// each turn of each survey waits for callTimeout.
+	minShards, bytesPerShard = 128, 1 << 20
+	callTimeout              = 3 * time.Second
 	// A shard that is about to change by itself is looked at again every settleEvery, for up to settleTimeout.
 	settleEvery, settleTimeout = 250 * time.Millisecond, 12 * time.Second
 	// attempts is how often a reseed is tried, since a replica that starts meanwhile voids it. All three may,
@@ -61,6 +68,8 @@ type Config struct {
 	Log      *slog.Logger
 	Random   func() uint64
 	Keep     Choice
+	// Memory is the server's budget.
+	Memory int64
 	// KeepMap names the node whose line goes on, if the map has forked.
 	KeepMap string
 	// LongestPause, if set, tells for how long this server has stood still since the operator's request.
@@ -100,7 +109,7 @@ func Run(ctx context.Context, cfg Config, shards []int) ([]Verdict, error) {
 	} else if errors.Is(err, register.ErrForked) { // every shard may be well
 		verdicts[0] = refuse(MapNode, err)
 	}
-	each(shards, func(i, shard int) { verdicts[i+1] = cfg.override(ctx, shard, err) })
+	cfg.each(shards, func(i, shard int) { verdicts[i+1] = cfg.override(ctx, shard, err) })
 	return slices.Concat(verdicts...), ctx.Err()
 }
 
@@ -108,9 +117,9 @@ func refuse(node string, cause error) []Verdict {
 	return []Verdict{{Node: node, OverrideReply: wire.OverrideReply{Waiting: cause.Error()}, Failed: true}}
 }
 
-func each(shards []int, do func(i, shard int)) {
+func (cfg Config) each(shards []int, do func(i, shard int)) {
 	var running errgroup.Group
-	running.SetLimit(maxShards)
+	running.SetLimit(max(minShards, int(cfg.Memory/bytesPerShard)))
 	for i, shard := range shards {
 		running.Go(func() error { do(i, shard); return nil })
 	}
@@ -121,7 +130,7 @@ func each(shards []int, do func(i, shard int)) {
 // choose between two foundings, since the map's own might be the wrong one.
 func (cfg Config) gatherReports(ctx context.Context) ([]placer.Request, error) {
 	reports, undecided := make([][]placer.Request, cfg.Topology.Shards), make([]error, cfg.Topology.Shards)
-	each(cfg.Topology.AllShards(), func(_, shard int) {
+	cfg.each(cfg.Topology.AllShards(), func(_, shard int) {
 		s := cfg.survey(ctx, shard)
 		kept, _, err := cfg.chooseFounding(s)
 		if err != nil {
@@ -263,7 +272,8 @@ func (cfg Config) tryReseed(ctx context.Context, s *shardSurvey, noted placer.Re
 		return err
 	}
 	if len(others) > 0 && s.count(func(v Survey) bool { return v.Founding == kept }) == 0 {
-		return fmt.Errorf("no replica that answers is of the founding at %s", kept)
+		return fmt.Errorf("it was initialized more than once, and no reachable replica has the data created at %s; "+
+			"start one that does, then repeat `sluice override`", kept)
 	}
 	random, now := cfg.Random(), time.Now()
 	history := raft.History{ID: logid.NewHistoryID(random), Founding: cmp.Or(kept, logid.NewFounding(now, random))}

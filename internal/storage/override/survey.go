@@ -281,7 +281,10 @@ func (r *rollCall) Call(ctx context.Context, to *topology.Node, method string, r
 		defer cancel()
 	}
 	reply, err := r.Network.Call(ctx, to, method, request)
-	if r.silent.Delete(to.Name); err != nil {
+	switch {
+	case err == nil:
+		r.silent.Delete(to.Name)
+	case ctx.Err() != nil: // a node that refuses, as one does that has moved to another shard, is not silent
 		r.silent.Store(to.Name, true)
 	}
 	return reply, err

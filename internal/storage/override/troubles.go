@@ -11,7 +11,7 @@ import (
 func Troubles(ctx context.Context, cfg Config, shards []int) string {
 	cfg.Network = &rollCall{Network: cfg.Network}
 	troubles := make([]string, len(shards))
-	each(shards, func(i, shard int) {
+	cfg.each(shards, func(i, shard int) {
 		s := cfg.survey(ctx, shard)
 		if s.isWell() {
 			return

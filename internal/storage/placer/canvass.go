@@ -152,6 +152,12 @@ func (c copies) rivalsOf(v register.Value) []string {
 func (p *Placer) findRivals(ctx context.Context, v register.Value) (rivals, unheard []string) {
 	found := p.canvassAll(ctx)
 	unheard = p.unheard(found, v)
+	// Among hundreds of handshakes at once, many miss their timeout. A new canvass would lose as many again.
+	for before := 0; len(unheard) > 0 && len(found) > before && len(found)+len(unheard) > canvassedAtOnce; {
+		before = len(found)
+		maps.Copy(found, p.canvass(ctx, unheard, slices.Collect(maps.Keys(found))).copies())
+		unheard = p.unheard(found, v)
+	}
 	p.tender.noteUnheard(unheard)
 	return found.rivalsOf(v), unheard
 }

@@ -30,6 +30,8 @@ const (
 type Client struct {
 	Topology *topology.Holder
 	Network  wire.Network
+	// Self, if set, lets the client choose a placer in its own site.
+	Self *topology.Node
 	// OnMove, if set, is called when the placers have changed, so that the next start can be given them by Remember.
 	OnMove func(placers []string)
 	// Tokens is nil on a node without credentials.
@@ -151,6 +153,7 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 	if len(t.Sites) > 0 && req.Absent != nil { // the placer that has stood in may have done so for a site that is back
 		names = c.usualOrder()
 	}
+	req.MayForward = c.spread(t, names)
 	names = req.inOrder(t, names)
 	answers, silent := make(chan answer, len(names)), make(chan string, len(names))
 	var failure error = fault.New(fault.Unavailable, "no placer answers")
@@ -169,7 +172,7 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 				if layout, ok := a.Layout.CompletedBy(known); ok {
 					c.Adopt(layout)
 				}
-				c.learn(a.from, a.from != first, a.Placers)
+				c.learn(a.from, a.from != first && !req.MayForward, a.Placers)
 				if local := c.localPlacer(); local != nil {
 					local.tender.hearOf(a.Placers)
 				}
@@ -178,11 +181,13 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 			switch fault.ReasonOf(a.err) {
 			case fault.MapWaits:
 				failure = a.err
+			case fault.FirstPlacerWaits:
+				failure, names = fault.New(fault.Unavailable, "%v", a.err).Because(fault.MapWaits), nil
 			case fault.NoMap:
 				failure, isUnfounded = fault.New(fault.Unavailable, "%v", a.err).Because(fault.MapWaits), true
 			}
 		case name := <-silent:
-			if len(t.Sites) > 0 { // it is that site which is dark, and the other may be back
+			if len(t.Sites) > 0 && !req.MayForward { // it is that site which is dark, and the other may be back
 				req.Absent = t.Node(name)
 				names = req.inOrder(t, slices.DeleteFunc(c.usualOrder(), func(name string) bool { return !slices.Contains(names, name) }))
 			}

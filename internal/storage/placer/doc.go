@@ -9,6 +9,8 @@
 // are called placers. They are nodes that also do other work: every node runs a [Placer], and can become one. Other
 // packages make a [Request] through a [Client], which finds the placers, or call [Placer.Change] to run a round themselves.
 //
+// In a large cluster with sites, a client asks a placer of its own site, which forwards requests in batches (forward.go).
+//
 // The placers call each other every second (tend.go). The first in their order that answers leads. It takes restarted
 // placers into a round, so that the register believes them again, and moves the map off nodes that stay silent. There
 // are up to six placers, spread over the racks (choose.go). A cluster with sites has up to nine, and each site keeps

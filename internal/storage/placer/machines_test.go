@@ -168,7 +168,9 @@ type site struct {
 	emptied sync.Map
 	// onCall holds what a call to a node calls first.
 	onCall sync.Map
-	apart  atomic.Pointer[[]string]
+	// onAnyCall is told of each call that is made.
+	onAnyCall atomic.Pointer[func(from, to *topology.Node, method string)]
+	apart     atomic.Pointer[[]string]
 	// cutLinks holds pairs of racks that do not reach each other.
 	cutLinks sync.Map
 	// barredCalls holds pairs of racks of which the first cannot call the second, as behind a firewall.
@@ -194,7 +196,7 @@ func (s *site) start(t *testing.T, cluster *topology.Topology, n *topology.Node,
 		}
 		return nil
 	})
-	client := &Client{Tokens: token.NewRegistry(), Topology: topology.Hold(cluster), Network: outlet{s, n}}
+	client := &Client{Tokens: token.NewRegistry(), Topology: topology.Hold(cluster), Network: outlet{s, n}, Self: n}
 	_, isEmptied := s.emptied.Load(n.Name)
 	p, err := Open(Config{
 		Client: client, Self: n, Log: slog.New(slog.DiscardHandler), IsUnused: func() bool { return !isEmptied }, FS: errorfs.Wrap(disk, inject),
@@ -228,6 +230,9 @@ func (o outlet) Handle(method string, h transport.CallHandler) {
 }
 
 func (o outlet) Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error) {
+	if hook := o.onAnyCall.Load(); hook != nil {
+		(*hook)(o.self, to, method)
+	}
 	_, isMute := o.dead.Load(o.self.Host())
 	if _, isDeaf := o.dead.Load(to.Host()); isMute || isDeaf || o.separates(o.self, to) {
 		timing.Sleep(ctx, dialTimeout)

@@ -61,9 +61,8 @@ type Placer struct {
 	coder  coder
 	// ownedOrigin is that of the member's copy, once a layout has been found to own it.
 	ownedOrigin atomic.Uint64
-	// gathering is the batch for the next round, if any request waits.
-	gathering   *batch
-	gatheringMu sync.Mutex
+	// Requests wait in rounds for this node's next round, or in forwarding for its next call to the first placer.
+	rounds, forwarding batcher
 	// turn is held during a round. It is a channel, so that a wait for it can end.
 	turn     chan struct{}
 	proposer register.Proposer
@@ -90,6 +89,8 @@ func Open(cfg Config) (*Placer, error) {
 		return nil, err
 	}
 	p.proposer = register.Proposer{Network: members{p}, Founders: founders(cfg.Topology.Snapshot()), Random: cfg.Random, FindRivals: p.findRivals}
+	p.rounds = batcher{turn: p.turn, run: p.runRound}
+	p.forwarding = batcher{turn: make(chan struct{}, 1), run: forwarder{p, map[string]time.Time{}}.forward}
 	p.tender = newTender(p)
 	p.witness.begin(p)
 	p.ctx, p.stop = context.WithCancel(context.Background())
@@ -111,6 +112,7 @@ func Open(cfg Config) (*Placer, error) {
 	})
 	wire.HandleJSON(cfg.Network, identifyCall, func(*topology.Node, struct{}) (uint64, error) { return p.member.Incarnation(), nil })
 	wire.HandleJSON(cfg.Network, canvassCall, p.testify)
+	wire.HandleJSON(cfg.Network, forwardCall, p.answerForward)
 	wire.HandleJSON(cfg.Network, newsCall, p.takeNews)
 	wire.HandleJSON(cfg.Network, tokensCall, p.answerTokens)
 	wire.HandleJSON(cfg.Network, changesCall, p.answerChanges)
@@ -281,67 +283,6 @@ func call[Reply any](
 	return wire.CallJSON[Reply](ctx, network, node, method, request)
 }
 
-// A batch is the requests that share a round. Thousands of replicas ask at once when a cluster starts.
-type batch struct {
-	requests []Request
-	done     chan struct{}
-	outcome  outcome
-	err      error
-	// hasNoMap says that the round has failed in a cluster whose map was never founded.
-	hasNoMap bool
-}
-
-// An outcome is the map as a round has left it.
-type outcome struct {
-	clustermap.Map
-	placers, former []string
-	round           register.Ballot
-	tokenDigest     uint64
-}
-
-func (p *Placer) serve(req Request) (Reply, error) {
-	p.gatheringMu.Lock()
-	b, isFirst := p.gathering, p.gathering == nil
-	if isFirst {
-		b = &batch{done: make(chan struct{})}
-		p.gathering = b
-	}
-	b.requests = append(b.requests, req)
-	p.gatheringMu.Unlock()
-	if isFirst {
-		p.run(b)
-	}
-	if <-b.done; b.hasNoMap {
-		return Reply{}, fault.New(fault.Unavailable, "%v", b.err).Because(fault.NoMap)
-	}
-	if b.err != nil {
-		return Reply{}, fault.New(fault.Unavailable, "%v", b.err).Because(fault.MapWaits)
-	}
-	reply := Reply{Origin: b.outcome.Origin, Row: b.outcome.Rows[req.Shard], Placers: b.outcome.placers}
-	reply.Former, reply.Round, reply.MayUpgrade = b.outcome.former, b.outcome.round, req.Upgrades
-	reply.Tokens = req.Tokens.answer(b.outcome.Tokens, b.outcome.tokenDigest)
-	if b.outcome.Layout.Revision > req.Layout {
-		reply.Layout = b.outcome.Layout.Abridged(req.AddedSum)
-	}
-	return reply, nil
-}
-
-// run takes a batch through a round, with all the requests that have joined it when its turn comes.
-func (p *Placer) run(b *batch) {
-	defer close(b.done)
-	p.turn <- struct{}{}
-	defer func() { <-p.turn }()
-	p.gatheringMu.Lock()
-	p.gathering = nil
-	p.gatheringMu.Unlock()
-	b.outcome, b.err = p.changeInTurn(p.ctx, register.Change{}, func(m *clustermap.Map) {
-		for _, req := range b.requests {
-			req.applyTo(m)
-		}
-	})
-	b.hasNoMap = b.err != nil && p.findsNoMap(p.ctx)
-}
-
 // attempts is how often a change is tried while other rounds overtake it.
 const attempts = 6
 
@@ -398,7 +339,7 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 		if err == nil {
 			p.Adopt(o.Layout)
 			p.Tokens.Unite(o.Tokens)
-			o.tokenDigest = o.Tokens.Digest()
+			o.data, o.tokenDigest = v.Data, o.Tokens.Digest()
 		} else if errors.As(err, new(*register.QuorumError)) {
 			p.miss()
 		}

@@ -26,6 +26,8 @@ type Request struct {
 	Lineage clustermap.Lineage `json:",omitzero"`
 	// Tokens are those that the map lacks, if any. The Client sets it.
 	Tokens TokenExchange `json:",omitzero"`
+	// MayForward lets a placer pass the request on to the first. The Client sets it.
+	MayForward bool `json:",omitzero"`
 	// Detours says that one of the shard's machines may be slow or absent, so that the client asks those last.
 	Detours bool `json:"-"`
 	// Absent is a replica of the shard that does not answer, if one is known. With sites, its whole site may be dark.

@@ -24,8 +24,10 @@ const (
 	// A placer is replaced once it has been silent for moveAfter. Of only three it is left out after pairAfter,
 	// about when its shards do that, since until then no other can restart.
 	moveAfter, pairAfter = 10 * time.Second, time.Second
-	settleEvery          = 10 * time.Millisecond
-	leaveTimeout         = 4 * time.Second
+	// coldStartPatience is how long a first placer that has restarted too gets for its round, which canvasses all nodes.
+	coldStartPatience = time.Minute
+	settleEvery       = 10 * time.Millisecond
+	leaveTimeout      = 4 * time.Second
 	// retryAfter is how long a node that is no placer, and has not answered, is passed over.
 	retryAfter = 5 * time.Second
 	// searches is how often one round chooses anew, after nodes that it had chosen have not answered.
@@ -276,7 +278,11 @@ func (t *tender) becomeSure(ctx context.Context, placers []string, first int, fi
 	if !firstCouldRun || t.nudgingSince.IsZero() {
 		t.nudgingSince = time.Now()
 	}
-	isCutOff := t.silent[placers[0]].lasted > moveAfter || time.Since(t.nudgingSince) > moveAfter
+	patience := moveAfter
+	if !firstCouldRun {
+		patience = coldStartPatience
+	}
+	isCutOff := t.silent[placers[0]].lasted > patience || time.Since(t.nudgingSince) > moveAfter
 	t.mu.Unlock()
 	if isCutOff {
 		_, _ = t.change(ctx, register.Change{Ask: []string{t.cfg.Self.Name}}, nil) // or else in the next round of calls

@@ -4,6 +4,8 @@
 // definition of the series, synthetic.Fleet. It knows nothing of shards, keys,
 // chunks or streams: it tests every series against the selectors, proves the
 // order by comparing labels, and computes the checksum from its specification.
+//
+//	want, err := reference.Totals(ctx, synthetic, []string{`{plan="p07"}`}, start, end)
 package reference
 
 import (

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 )
 
@@ -55,6 +56,7 @@ func TestEmptyDisksThatReplayAnAttachmentKeepItsDay(t *testing.T) {
 }
 
 func TestHeirsReplayNoOldAttachment(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{bucket: new(bucket), healAfter: 10 * time.Minute, growth: growth{1, 2}}, func(s *shard) {
 		s.attachAndFetch()
 		s.must(s.grow(2))
@@ -66,6 +68,7 @@ func TestHeirsReplayNoOldAttachment(t *testing.T) {
 }
 
 func TestAReplicaThatCannotTellWhetherItsStubDanglesIsNotReady(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{bucket: new(bucket)}, func(s *shard) {
 		values := s.attachAndFetch()
 		s.bucket.isHung.Store(true)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/archive"
@@ -89,6 +90,7 @@ func TestNothingIsReleasedWhileAReplicaIsAway(t *testing.T) {
 
 // Between any two requests of an archiver, the next backup may be published, and remove what is not held.
 func TestNoStubPointsToWhatWasNotHeld(t *testing.T) {
+	long.Only(t)
 	for _, moment := range []string{catalog.ManifestsFolder, catalog.DaysFolder, ".day"} {
 		inShard(t, options{bucket: new(bucket)}, func(s *shard) {
 			_, _, values := s.saveOldAndNew()
@@ -110,6 +112,7 @@ func TestNoStubPointsToWhatWasNotHeld(t *testing.T) {
 }
 
 func TestAHungBucketFailsOnlyTheWritesThatNeedIt(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{bucket: new(bucket)}, func(s *shard) {
 		old, recent, values := s.saveOldAndNew()
 		s.publish(values)
@@ -141,6 +144,7 @@ func TestAHungBucketFailsOnlyTheWritesThatNeedIt(t *testing.T) {
 }
 
 func TestALeaderThatAloneCannotReadTheArchiveHandsOver(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{bucket: new(bucket)}, func(s *shard) {
 		old, _, values := s.saveOldAndNew()
 		s.publish(values)

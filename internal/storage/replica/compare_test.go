@@ -38,6 +38,7 @@ func TestAComparisonLeavesNoKeyOnTheDisk(t *testing.T) {
 }
 
 func TestAReplicaThatHasYetToGiveUpDamageDoesNotDiffer(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{}, func(s *shard) {
 		want, _ := s.loseEverywhere()
 		release := s.impose(true, func(r route) bool { return r.method == wire.Supply })
@@ -65,6 +66,7 @@ func TestAReplicaThatHasYetToGiveUpDamageDoesNotDiffer(t *testing.T) {
 
 // Its tallies count the chunks that it cannot read, so it would vouch for those.
 func TestADamagedReplicaComparesNothing(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{}, func(s *shard) {
 		s.fill("x", 30)
 		s.flush(A, B, C)

@@ -149,6 +149,7 @@ func TestABadLinkMovesTheLeadOnceAndFencesNobody(t *testing.T) {
 // The leader's own calls get through, so it has no reason to move. The follower beside the writer hears it all the time,
 // and yet cannot pass a write on to it.
 func TestASiteThatCannotCallTheLeaderWritesThroughTheThird(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(10) {
 		inShardLedByA(t, seed, func(s *shard) {
 			s.setDistance(s.machines[C].node, 20*time.Millisecond) // so that B answers the writer first
@@ -233,6 +234,7 @@ func TestAPeerThatFallsSilentIsFencedAfterTwoCalls(t *testing.T) {
 }
 
 func TestAServerThatIsCutOffFromTheLeaderPausesOnlyOnce(t *testing.T) {
+	long.Only(t)
 	inShardLedByA(t, 1, func(s *shard) {
 		sender := s.startSender()
 		defer sender.stop()

@@ -81,9 +81,15 @@ func Adopt(t *topology.Topology, node *topology.Node, index uint64, fenced int) 
 }
 
 // mount opens the disk and begins a session on it.
-func (r *Replica) mount(ctx context.Context) error {
+func (r *Replica) mount(ctx context.Context) error { return r.mountWith(ctx, nil) }
+
+var errStoreIsAhead = errors.New("the store has applied entries that the log does not show to be committed")
+
+// mountWith is mount, with the store that the last session has left open, if there is one. That is then
+// as if it had been opened anew, and had replayed the log at once. After a failure it is closed.
+func (r *Replica) mountWith(ctx context.Context, kept *store.Store) error {
 	// The store comes first: it holds the lock, and refuses another node's disk.
-	s, err := newSession(ctx, r)
+	s, err := newSession(ctx, r, kept)
 	if err != nil {
 		return err
 	}
@@ -93,9 +99,14 @@ func (r *Replica) mount(ctx context.Context) error {
 		s.End(err)
 		return errors.Join(err, opened.Close())
 	}
-	if err := s.matchHistories(log, &contents); err != nil {
+	if kept != nil && kept.Applied() > contents.Commit {
+		err = errStoreIsAhead
+	} else {
+		err = s.matchHistories(log, &contents)
+	}
+	if err != nil {
 		s.End(err)
-		if closeErr := errors.Join(log.Close(), opened.Close()); closeErr != nil {
+		if closeErr := errors.Join(log.Close(), opened.Close()); closeErr != nil || kept != nil { // only what is on disk may be set aside
 			return errors.Join(err, closeErr)
 		}
 		return r.mountWithout(ctx, err)

@@ -28,6 +28,7 @@ func (m *machine) failFiles(pattern string) {
 }
 
 func TestAReplicaMendsAnyFileWithADamagedInode(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, pattern := range []string{"store/*.samples", "store/*.table", "store/MANIFEST", "store/LOCK", "log/state", "log/*.log", "log/outline"} {
 		t.Run(pattern, func(t *testing.T) {
@@ -47,6 +48,7 @@ func TestAReplicaMendsAnyFileWithADamagedInode(t *testing.T) {
 }
 
 func TestAStoreWhoseNamesHaveDamagedInodesFollowsAReseed(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{}, func(s *story) {
 		s.goOnWithout(C)
@@ -65,6 +67,7 @@ func TestAStoreWhoseNamesHaveDamagedInodesFollowsAReseed(t *testing.T) {
 }
 
 func TestARefillPassesAFileThatCannotBeRemoved(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
 		s.write("trimmed", 200, A, B, C)
@@ -120,6 +123,7 @@ func TestALeaderThatCannotSealHandsOver(t *testing.T) {
 }
 
 func TestARefilledStoreKeepsItsBranchInACrash(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	// A shard of version 4 has no history to name, which would sync the folder too.
 	inStory(t, options{limits: tinyLimits, knows: version4}, func(s *story) {
@@ -158,6 +162,7 @@ func TestAStoreGetsItsBranchOnceAnErrorHasPassed(t *testing.T) {
 }
 
 func TestTheEndOfAFencedReplicasLogIsNotKept(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{}, func(s *story) {
 		time.Sleep(time.Minute) // until the preferred replica leads

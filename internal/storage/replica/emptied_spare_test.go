@@ -3,9 +3,12 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 func TestASpareThatHasASeatIsNotReady(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.replace(C)
 		c.wipe(G)

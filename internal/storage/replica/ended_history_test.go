@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/override"
 )
 
@@ -33,6 +34,7 @@ func TestAnOverrideThatWasHeldUpLeavesAWholeShardAlone(t *testing.T) {
 }
 
 func TestRetiredFoundersFromBeforeVersion5WaitForASilentMap(t *testing.T) {
+	long.Only(t)
 	requireOldFoundersIdle(t, func(c *cluster) {
 		c.cutMap()
 		c.forgetLastSaved()

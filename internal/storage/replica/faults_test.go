@@ -245,6 +245,7 @@ func TestARefusalByARecoveringReplicaLeavesNoOutcomeUnknown(t *testing.T) {
 }
 
 func TestAStopInGoodOrderFirstFencesADeadPeer(t *testing.T) {
+	long.Only(t)
 	for dead := range 3 {
 		for _, stopped := range []int{(dead + 1) % 3, (dead + 2) % 3} {
 			inShard(t, options{}, func(s *shard) {
@@ -345,6 +346,7 @@ func TestAReplicaWhoseDiskHangsIsNotReadyAndIsFenced(t *testing.T) {
 }
 
 func TestAFullDiskStopsNeitherWritesNorRestarts(t *testing.T) {
+	long.Only(t)
 	for full := range 3 {
 		inShard(t, options{limits: limits{64 << 10, 1000, 1 << 20, 1 << 20, 1 << 20, 4 << 10}}, func(s *shard) {
 			s.machines[full].fill(true)

@@ -45,6 +45,7 @@ func (c *cluster) saveMore() {
 // A pair saves a write, and one of it dies. The other has the spare G stand in, and dies too. G has the only copy of
 // that write, but its own log does not name it yet, and the map forgets that it did.
 func TestAnOverrideKeepsTheWritesOfAStandInThatTheMapHasForgotten(t *testing.T) {
+	long.Only(t)
 	for name, replaced := range map[string][]int{"beside empty disks": {A, B, C}, "beside the fenced replica": {A, B}} {
 		t.Run(name, func(t *testing.T) { overrideBesideAForgottenStandIn(t, replaced) })
 	}
@@ -78,6 +79,7 @@ func overrideBesideAForgottenStandIn(t *testing.T, replaced []int) {
 // Only A has the last write when an override gives B up. If A then dies before C has that write, it is gone.
 // That takes two dead machines and two overrides, and the shard must say that it has had a loss.
 func TestAShardTellsOfItsLossIfTheSeedOfAnOverrideDiesAtOnce(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.kill(G)
 		disks, before := c.backUpAll(), maps.Clone(c.want)

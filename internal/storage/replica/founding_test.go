@@ -94,6 +94,7 @@ func TestADiskThatNamesNoFoundingIsSetAsideWhenItLeaves(t *testing.T) {
 }
 
 func TestADiskIsErasedThoughItsShardIsBackOnItsFounders(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.machines[H].isGone, c.machines[I].isGone = false, false
 		c.start(H, I)
@@ -130,6 +131,7 @@ func TestOnlyAnOperatorGivesAShardToAnotherFounding(t *testing.T) {
 
 // Terms and indexes would not show it.
 func TestAStoreOfAnotherFoundingHaltsItsShard(t *testing.T) {
+	long.Only(t)
 	inFoundedAgain(t, func(c *cluster, first []*vfs.MemFS, _ values) {
 		c.mount(first, nil, C)
 		c.await("halted", func() bool { return c.status(C).Halted })
@@ -138,6 +140,7 @@ func TestAStoreOfAnotherFoundingHaltsItsShard(t *testing.T) {
 
 // Its child would go on, and the cluster would have half of each founding's series.
 func TestAFoundingThatHasSplitItsShardIsNotGivenUp(t *testing.T) {
+	long.Only(t)
 	inFoundedAgain(t, func(c *cluster, first []*vfs.MemFS, _ values) {
 		c.machines[H].isGone, c.machines[I].isGone = false, false
 		c.start(H, I)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 )
 
@@ -23,6 +24,7 @@ func (s *shard) fillAt(machine int, note string) {
 
 // The sound spare takes the seat long before heal_after.
 func TestASpareWithoutRoomForANoteSaysThatItCanFillNoSeat(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, note := range []string{"layout", "seat"} {
 		inShard(t, options{healAfter: time.Hour}, func(s *shard) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -23,6 +24,7 @@ func (c *cluster) replaceTheOnlySoundCopy() {
 }
 
 func TestAReplacedReplicaMendsTheDamageThatItsSuccessorCopied(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.replaceTheOnlySoundCopy()
 		c.start(B)
@@ -32,6 +34,7 @@ func TestAReplacedReplicaMendsTheDamageThatItsSuccessorCopied(t *testing.T) {
 }
 
 func TestAReplacedReplicaMendsAShardWhoseLogHasLeftItBehind(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.replaceTheOnlySoundCopy()
 		for p := range maps.Clone(c.want) {
@@ -49,6 +52,7 @@ func TestAReplacedReplicaMendsAShardWhoseLogHasLeftItBehind(t *testing.T) {
 
 // The log may no longer reach B. It then takes no copy of a damaged store, and so must mend that as a learner.
 func TestADrainBringsBackAReplacedReplicaToMendItsShard(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.replaceTheOnlySoundCopy()
 		lift := c.holdSupplies()

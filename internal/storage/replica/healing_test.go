@@ -77,6 +77,7 @@ func (c *cluster) holdSupplies() (lift func()) {
 }
 
 func TestASpareReplacesADeadReplica(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.kill(C)
 		c.awaitHolders(A, B, G)
@@ -84,6 +85,7 @@ func TestASpareReplacesADeadReplica(t *testing.T) {
 }
 
 func TestADrainedReplicaDoesNotCallItselfFenced(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.must(c.give(heal.Drain, C))
 		c.awaitEvery(time.Millisecond, "a spare", func() bool {
@@ -131,6 +133,7 @@ func TestARetiredDiskIsEmptiedOnlyOnTheWordOfThreeWholeVoters(t *testing.T) {
 
 // The learner copies damage, and only the voter that is to go can mend that.
 func TestAVoterMakesWayOnlyForALearnerThatIsSound(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		lift := c.holdSupplies()
 		c.damageSamples(A)
@@ -147,6 +150,7 @@ func TestAVoterMakesWayOnlyForALearnerThatIsSound(t *testing.T) {
 
 // The disk is for a seat that it may leave only once three voters are whole, and it is one of those.
 func TestAVoterReturnsOnADiskFromItsFormerSeat(t *testing.T) {
+	long.Only(t)
 	for name, isBlank := range map[string]bool{"an old copy": false, "a blank one": true} {
 		t.Run(name, func(t *testing.T) {
 			inCluster(t, func(c *cluster) {
@@ -166,6 +170,7 @@ func TestAVoterReturnsOnADiskFromItsFormerSeat(t *testing.T) {
 }
 
 func TestTheOnlySpareLeavesADrainForASeatThatIsOut(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		// G makes a copy, but nobody hears that it has caught up.
 		before := c.count(wire.Snapshot)
@@ -184,6 +189,7 @@ func TestTheOnlySpareLeavesADrainForASeatThatIsOut(t *testing.T) {
 }
 
 func TestARetiredNodeThatWasEmptiedByHandFillsASeatThatIsOut(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.retireC()
 		c.must(c.give(heal.Undrain, C))
@@ -195,6 +201,7 @@ func TestARetiredNodeThatWasEmptiedByHandFillsASeatThatIsOut(t *testing.T) {
 }
 
 func TestANodeAnswersNoCallForAnotherSeatThanItsOwn(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		letThrough := c.retireC()
 		c.await("a guest", func() bool { return c.live(C).session.Load().view.Load().isGuest })
@@ -229,6 +236,7 @@ func TestANodeAnswersNoCallForAnotherSeatThanItsOwn(t *testing.T) {
 }
 
 func TestAnOverrideFindsAVoterOfWhichTheMapHasNotHeard(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		lift := c.impose(true, func(r route) bool { return r.method == wire.Snapshot })
 		c.must(c.give(heal.Drain, C))
@@ -249,6 +257,7 @@ func TestAnOverrideFindsAVoterOfWhichTheMapHasNotHeard(t *testing.T) {
 }
 
 func TestAMapThatGoesBackSeatsNoEmptiedNode(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		var disks []*vfs.MemFS
 		for i := range c.machines {
@@ -267,6 +276,7 @@ func TestAMapThatGoesBackSeatsNoEmptiedNode(t *testing.T) {
 
 // It has never restarted, so it is still a follower of the one voter that is left.
 func TestARetiredFollowerStandsInBesideTheLeaderAlone(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.retireC()
 		c.kill(G)
@@ -280,6 +290,7 @@ func TestARetiredFollowerStandsInBesideTheLeaderAlone(t *testing.T) {
 }
 
 func TestAReplicaThatMayLeaveTakesNoFurtherPart(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.retireC()()
 		c.await("released", func() bool { return c.machines[C].tenancy.next.Load() != nil })
@@ -293,6 +304,7 @@ func TestAReplicaThatMayLeaveTakesNoFurtherPart(t *testing.T) {
 }
 
 func TestALearnerWithoutRoomGivesWayToAnotherSpare(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		copies := c.countRequests(func(r route) bool { return r.method == wire.Snapshot })
 		release := c.impose(true, func(r route) bool { return r.method == "reply to "+wire.Snapshot })
@@ -307,6 +319,7 @@ func TestALearnerWithoutRoomGivesWayToAnotherSpare(t *testing.T) {
 }
 
 func TestRetiredFoundersOnDisksFromBeforeVersion5DoNotServe(t *testing.T) {
+	long.Only(t)
 	requireOldFoundersIdle(t, func(c *cluster) {
 		c.setDistance(c.machines[A].node, 100*time.Millisecond) // the map answers after the roots
 	})
@@ -341,6 +354,7 @@ func requireOldFoundersIdle(t *testing.T, hinder func(*cluster)) {
 }
 
 func TestARetiredVoterThatIsTheOnlySpareFillsAnotherSeat(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		letThrough := c.retireC()
 		c.must(c.give(heal.Undrain, C))
@@ -354,6 +368,7 @@ func TestARetiredVoterThatIsTheOnlySpareFillsAnotherSeat(t *testing.T) {
 }
 
 func TestACancelledLearnerThatIsAddedAfterAllKeepsItsDisk(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.replace(C) // the voters then know that the map has their roster, and consent at once
 		c.replace(G)
@@ -381,6 +396,7 @@ func TestACancelledLearnerThatIsAddedAfterAllKeepsItsDisk(t *testing.T) {
 
 // A restore has left the shard's later replicas behind, and they run on.
 func TestAReplicaThatServesIsSetAsideWhenStrangersReleaseIt(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		var disks []*vfs.MemFS
 		for i := range G {
@@ -408,6 +424,7 @@ func TestAReplicaThatServesIsSetAsideWhenStrangersReleaseIt(t *testing.T) {
 }
 
 func TestTheLastOfAPairTellsTheMapWhichSeatIsOut(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		restoreMap := c.cutMap()
 		c.kill(C)
@@ -422,6 +439,7 @@ func TestTheLastOfAPairTellsTheMapWhichSeatIsOut(t *testing.T) {
 
 // It has never restarted, and so is a follower to which no leader sends anything.
 func TestARetiredFollowerGetsItsSeatBackUnderWrites(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.retireC()
 		c.await("a guest", func() bool { return c.live(C).session.Load().view.Load().isGuest })

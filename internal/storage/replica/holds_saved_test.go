@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -68,6 +69,7 @@ func TestAWriterConfirmsNothingInAHistoryThatLacksItsWrites(t *testing.T) {
 }
 
 func TestAQuietServerReadsAShardThatHasForgottenItsLeaps(t *testing.T) {
+	long.Only(t)
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
 		s.restartAll(1)
 		confirmed := stream.Floors{1: {0: {Entry: stream.Entry(s.raftStatus(A).Commit)}}}
@@ -136,6 +138,7 @@ func TestAWriterSendsNothingToANewLeaderThatLacksItsWrites(t *testing.T) {
 }
 
 func TestALossThatOneServerShowsStopsAllUntilAnOverride(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{writersRecord: true}, func(s *shard) {
 		s.save(x.with(1))
 		s.goBackUnnoticed(func() { s.save(y.with(2)); time.Sleep(noticeTime) })
@@ -175,6 +178,7 @@ func TestAServerRemembersItsAttachments(t *testing.T) {
 }
 
 func TestANewShardMustHoldWhatItsParentHadConfirmed(t *testing.T) {
+	long.Only(t)
 	for name, want := range map[string]error{"sound": nil, "lost": errLacksConfirmed} {
 		t.Run(name, func(t *testing.T) {
 			inFamily(t, func(f *family) {

@@ -21,6 +21,7 @@ func (s *shard) has(replica int, name string) bool {
 }
 
 func TestAReplacedMachineThatBootsIsRefused(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(6) {
 		inShard(t, options{seed: seed}, func(s *shard) {
 			moved, partner, other := int(seed%3), int(seed+1)%3, int(seed+2)%3

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -79,6 +80,7 @@ func TestTheEndOfALeadersLogIsNotKeptAfterItsDiskWasReplaced(t *testing.T) {
 }
 
 func TestAReplicaMendsALeftOverManifestWithADamagedInode(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
 		m := s.machines[C]

@@ -162,6 +162,7 @@ func TestALeaderWhoseStoreHangsHandsOver(t *testing.T) {
 }
 
 func TestAStopHandsOverToTheFollowerWhoseStoreKeepsUp(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(4) {
 		inShard(t, options{seed: seed}, func(s *shard) {
 			s.expect(s.fill("x", 100), A, B, C) // or a follower would have no file to read

@@ -92,6 +92,7 @@ func (s *shard) raftStatus(replica int) *raft.Status {
 }
 
 func TestADiskWithLostWritesHaltsItsShardAfterManyRestarts(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
 		s.restore(C, s.goBackAndRestart())
@@ -104,6 +105,7 @@ func TestADiskWithLostWritesHaltsItsShardAfterManyRestarts(t *testing.T) {
 }
 
 func TestADiskIsKeptIfItsPeersCannotTellWhetherTheyHoldIt(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
 		later := s.goBackAndRestart()
@@ -115,6 +117,7 @@ func TestADiskIsKeptIfItsPeersCannotTellWhetherTheyHoldIt(t *testing.T) {
 }
 
 func TestAnOldDiskIsRefilledAfterManyRestarts(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
 		s.restartAll(manyRestarts)
@@ -126,6 +129,7 @@ func TestAnOldDiskIsRefilledAfterManyRestarts(t *testing.T) {
 
 // A disk with lost writes from between two remembered leaps would look just the same.
 func TestAnOldDiskIsKeptIfItsPeersHaveForgottenTheLeapsSince(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
 		s.restartAll(len(raft.FewLeaps{}))
@@ -155,6 +159,7 @@ func TestLeapsOutlastEachDisk(t *testing.T) {
 }
 
 func TestForgottenLeapsAreFoundInTheLog(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{}, func(s *story) {
 		first := s.raftStatus(A).Line()

@@ -40,6 +40,7 @@ func TestAStopFencesNoPeerThatTheOtherReplicaReaches(t *testing.T) {
 }
 
 func TestALeaderThatStopsFencesNoPeerThatTheOtherFollowerReaches(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{syncTime: 5 * time.Millisecond}, func(s *shard) {
 		s.save(x.with(1))
 		leader, second, third := s.leader()
@@ -51,6 +52,7 @@ func TestALeaderThatStopsFencesNoPeerThatTheOtherFollowerReaches(t *testing.T) {
 }
 
 func TestAStopWaitsForTheLiftOfAFence(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(10) {
 		inShard(t, options{seed: seed, syncTime: 5 * time.Millisecond}, func(s *shard) {
 			s.save(x.with(1))

@@ -38,6 +38,7 @@ func TestALearnerThatIsCutOffFromAPeerIsReplaced(t *testing.T) {
 }
 
 func TestNoVoterMakesWayForALearnerThatIsCutOff(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		mend := c.sever(B, G)
 		c.must(c.give(heal.Drain, C))
@@ -58,6 +59,7 @@ func TestASpareThatIsCutOffFromTheSchedulerTakesASeat(t *testing.T) {
 }
 
 func TestALeaderThatIsCutOffFromAnHeirStopsNoGrowth(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFamily(t, func(f *family) {
 		letCut := f.arm()
@@ -69,6 +71,7 @@ func TestALeaderThatIsCutOffFromAnHeirStopsNoGrowth(t *testing.T) {
 }
 
 func TestASpareThatOnlyARootReachesIsReplaced(t *testing.T) {
+	long.Only(t)
 	for name, begin := range map[string]func(*cluster){
 		"healing": func(c *cluster) { c.kill(C) },
 		"a drain": func(c *cluster) { c.must(c.give(heal.Drain, C)) },
@@ -92,6 +95,7 @@ func TestASpareThatOnlyARootReachesIsReplaced(t *testing.T) {
 }
 
 func TestASpareOnAFullDiskTakesNoSeat(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.machines[G].fill(true)
 		c.kill(C)
@@ -104,6 +108,7 @@ func TestASpareOnAFullDiskTakesNoSeat(t *testing.T) {
 }
 
 func TestAnHeirThatOnlyARootReachesIsReplaced(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFamily(t, func(f *family) {
 		letCut := f.arm()
@@ -118,6 +123,7 @@ func TestAnHeirThatOnlyARootReachesIsReplaced(t *testing.T) {
 }
 
 func TestADrainedNodeLeavesWithoutALinkToItsSuccessor(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		defer c.sever(C, G)()
 		c.replace(C)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -64,10 +65,12 @@ func (s *shard) logUncompared(w write.Series) error {
 }
 
 func TestAnOverrideOfDamageSavesNoValueThatWasRefused(t *testing.T) {
+	long.Only(t)
 	replayOverLostSamples(t, options{}, (*shard).sendRefused)
 }
 
 func TestAnOverrideOfDamageSavesNoValueThatAnEarlierReleaseRefused(t *testing.T) {
+	long.Only(t)
 	replayOverLostSamples(t, options{knows: version4}, func(s *shard, doomed write.Series) {
 		s.must(s.logUncompared(rivalOf(doomed)[0]))
 		for i, m := range s.machines {
@@ -81,6 +84,7 @@ func TestAnOverrideOfDamageSavesNoValueThatAnEarlierReleaseRefused(t *testing.T)
 }
 
 func TestAnOverrideOfDamageSavesNoFirstCopyThatTheNextLeaderHasForgotten(t *testing.T) {
+	long.Only(t)
 	replayOverLostSamples(t, options{}, func(s *shard, doomed write.Series) {
 		_, err := s.writers[1].Write(s.t.Context(), []write.Series{y.with(1)}) // so that it knows the leader
 		s.must(err)
@@ -101,5 +105,6 @@ func TestAnOverrideOfDamageSavesNoFirstCopyThatTheNextLeaderHasForgotten(t *test
 }
 
 func TestReplicasEndAlikeIfOneAppliesARepeatAfterAnOverrideOfDamage(t *testing.T) {
+	long.Only(t)
 	replayOverLostSamples(t, options{}, func(s *shard, doomed write.Series) { s.save(doomed) })
 }

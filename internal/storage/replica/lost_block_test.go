@@ -86,6 +86,7 @@ func TestAnOverrideGivesUpNoEntryThatARefillCanBring(t *testing.T) {
 }
 
 func TestLogsThatEachLoseAnElectionMendEachOther(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, isFenced := range map[string]bool{"an election": false, "with a fence and its end": true} {
 		t.Run(name, func(t *testing.T) {

@@ -29,6 +29,7 @@ func TestAStoreWithLostWritesIsKeptWithoutItsLog(t *testing.T) {
 }
 
 func TestAStoreWithLostWritesIsKeptWithoutItsLogAfterManyRestarts(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
 		s.restore(C, s.goBackAndRestart())
@@ -136,6 +137,7 @@ func TestADiskWithLostWritesHaltsItsShardAfterAPowerCut(t *testing.T) {
 }
 
 func TestTheEndOfALogIsKeptIfARollbackMayHaveLostIt(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	forEach(t, map[string]func(*story){
 		"at once":           func(*story) {},
@@ -163,6 +165,7 @@ func TestTheEndOfALogIsKeptIfARollbackMayHaveLostIt(t *testing.T) {
 }
 
 func TestTheEndOfALogIsNotKeptIfItWasNeverSaved(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	forEach(t, map[string]bool{"an election": false, "a stand-in": true}, func(s *story, standsIn bool) {
 		leader, second, third := s.leader()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/replica/apply"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -15,6 +16,7 @@ func TestAnOverrideOfLostKeysKeepsTheLogsNewSeriesAndIsCopiedAtOnce(t *testing.T
 }
 
 func TestAnOverrideOfLostKeysKeepsALogOfReplacements(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	last := point{"last", y.time}
 	overrideLostKeys(t, values{x: 1, y: 2, last: 3}, func(s *shard) {

@@ -67,6 +67,7 @@ func TestAWriteThatRepeatsLostSamplesFailsAlone(t *testing.T) {
 }
 
 func TestAWriteThatIsFirstToMeetLostSamplesFailsAlone(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{}, func(s *shard) {
 		s.repeatLostSamples()
 		time.Sleep(10 * time.Minute)
@@ -156,6 +157,7 @@ func TestAnOverrideAfterARefusedRepeatLetsItBeSaved(t *testing.T) {
 
 // A quota refuses writes, though the disk tells of room. So only the mend shows that it is full.
 func TestALeaderWithNoRoomToMendLeavesRepeatsToAFollower(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{preferred: new(A)}, func(s *shard) {
 		day := newMeterDay(daysAgo(10), 20, 50)
 		paths := s.sealDay(day, A, B, C)

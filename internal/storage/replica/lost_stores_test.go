@@ -59,6 +59,7 @@ func TestAnOverrideFreesAShardWhoseStoresAreLost(t *testing.T) {
 }
 
 func TestAnOverrideLeavesAShardThatHasOneStore(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
 		s.write("trimmed", 200, A, B, C)

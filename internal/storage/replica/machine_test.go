@@ -131,7 +131,7 @@ func (s *shard) boot(m *machine) error {
 	dir := datadir.Dir{FS: errorfs.Wrap(m.space, errorfs.InjectorFunc(s.inject(m))), Root: "/data", Log: log}
 	known, self, err := heal.Recall(m.folder(log), &own, e.claims)
 	s.must(err)
-	placers, isUnused := &placer.Client{Topology: topology.Hold(known), Network: e}, func() bool { return false }
+	placers, isUnused := &placer.Client{Topology: topology.Hold(known), Network: e, Self: self}, func() bool { return false }
 	if self.IsSpare() {
 		s.must(disk.MakeDir(m.disk, dir.Root))
 	} else {

@@ -181,6 +181,7 @@ func TestADiskThatReturnsWithAnOverrideCostsALaterOneNoWrite(t *testing.T) {
 }
 
 func TestADiskThatReturnsWithAnOverrideCostsARestoredShardNoWrite(t *testing.T) {
+	long.Only(t)
 	returnAfter(t, func(s *story) {
 		s.restore(A, s.first[A])
 		s.restore(B, s.first[B])

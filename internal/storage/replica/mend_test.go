@@ -249,6 +249,7 @@ func TestAnOverrideGivesUpOnlyTheSamplesThatNoReplicaHas(t *testing.T) {
 }
 
 func TestAMendOfLateReadingsFetchesLittleOfTheDaysAroundThem(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{}, func(s *shard) {
 		const days = 20
 		want, late := values{}, meterDay{}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -39,6 +40,7 @@ func (c *cluster) mapHasThreeVoters() bool {
 }
 
 func TestAShardSurvivesADeathOnceTheMapListsItsNewVoter(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		leader, follower, letFetch, letThrough := c.addUnrecovered()
 		if c.pass(5 * time.Second); c.mapHasThreeVoters() {
@@ -53,6 +55,7 @@ func TestAShardSurvivesADeathOnceTheMapListsItsNewVoter(t *testing.T) {
 }
 
 func TestAShardSurvivesADeathBeforeItsNewVoterHasRecovered(t *testing.T) {
+	long.Only(t)
 	for _, dies := range []string{"the leader", "the follower"} {
 		t.Run(dies, func(t *testing.T) {
 			inCluster(t, func(c *cluster) {

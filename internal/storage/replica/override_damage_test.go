@@ -18,6 +18,7 @@ import (
 )
 
 func TestNoReplicaGetsBackWhatAnOverrideOfDamageGaveUp(t *testing.T) {
+	long.Only(t)
 	for name, replace := range map[string]func(s *shard, replica int){
 		"empty disks": func(s *shard, replica int) { s.wipe(replica) },
 		"own disks":   func(*shard, int) {},
@@ -107,6 +108,7 @@ func TestAReplicaSuppliesTheSoundChunkBeforeADamagedOne(t *testing.T) {
 
 // C runs, so the runbook's condition for an override holds. But it has not said that it lacks the samples.
 func TestAnOverrideOfDamageGivesUpNothingThatAPeerMayYetSupply(t *testing.T) {
+	long.Only(t)
 	for name, hinder := range map[string]func(s *shard) (end func()){
 		"its disk is full": func(s *shard) func() {
 			s.machines[C].fill(true)
@@ -142,6 +144,7 @@ func TestAnOverrideOfDamageGivesUpNothingThatAPeerMayYetSupply(t *testing.T) {
 }
 
 func TestAnOverrideOfDamageGivesUpNothingForAPeerThatHasJustGone(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inShard(t, options{}, func(s *shard) {
 		want, _ := s.loseEverywhere()
@@ -203,6 +206,7 @@ func TestAnOverrideOfDamageBringsBackNoReplacedValue(t *testing.T) {
 }
 
 func TestADiskFromBeforeALossMendsNoPeerWithWhatWasGivenUp(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{}, func(s *shard) {
 		want, day := values{}, newMeterDay(daysAgo(10), 20, 50)
 		day[1:].addTo(want)
@@ -235,6 +239,7 @@ func TestADiskFromBeforeALossMendsNoPeerWithWhatWasGivenUp(t *testing.T) {
 }
 
 func TestADiskFromBeforeALossIsRefilledThoughAPeerHasMetItsOtherDamage(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{}, func(s *shard) {
 		want, day, other := values{}, newMeterDay(daysAgo(10), 20, 50), newMeterDay(daysAgo(9), 20, 50)
 		day[1:].addTo(want)

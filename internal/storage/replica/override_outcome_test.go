@@ -24,6 +24,7 @@ func (s *shard) expectOverrideToFail(want bool) {
 }
 
 func TestAnOverrideFailsIfItLeavesAShardWaiting(t *testing.T) {
+	long.Only(t)
 	cutFromRoot := func(s *story) { s.cut(s.topology.Tier(1)[0], s.machines[C].node) }
 	restartApartFromC := func(s *story, apart ...int) {
 		s.crash(A, B)
@@ -54,6 +55,7 @@ func TestAnOverrideFailsIfItLeavesAShardWaiting(t *testing.T) {
 }
 
 func TestAnOverrideFailsUntilAFoundingIsChosen(t *testing.T) {
+	long.Only(t)
 	inFoundedAgain(t, func(c *cluster, first []*vfs.MemFS, _ values) {
 		c.mount(first, first, A, B, C)
 		c.pass(time.Minute)

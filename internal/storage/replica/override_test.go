@@ -370,6 +370,7 @@ func TestAnOverrideEndsThoughTheSurvivorsStoreIsAheadOfItsCommit(t *testing.T) {
 // C's disk is slow to take what it has fetched. Meanwhile its peers lose theirs, and an operator overrides.
 // Whether or not C keeps what it has fetched, all must end alike.
 func TestAnOverrideWaitsForWhatAStoreIsAboutToGet(t *testing.T) {
+	long.Only(t)
 	for name, begin := range map[string]func(*story) (isLast func(errorfs.Op) bool){
 		"a refill": func(s *story) func(errorfs.Op) bool {
 			s.leaveCBehind(s.want)
@@ -414,6 +415,7 @@ func TestAnOverrideWaitsForWhatAStoreIsAboutToGet(t *testing.T) {
 }
 
 func TestAnOverrideGivesUpNoReplicaThatRuns(t *testing.T) {
+	long.Only(t)
 	refuse := func(refusal error) func(*story) {
 		return func(s *story) {
 			s.crash(C)

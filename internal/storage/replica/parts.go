@@ -66,14 +66,16 @@ func newParts(s *session) (p parts) {
 }
 
 func newStore(s *session) *datadir.Store {
-	cfg := &s.cfg
+	cfg, owner := &s.cfg, &s.storeOwner // the store may outlast this session
 	return &datadir.Store{
 		Dir: s.dir, Identity: identity(cfg.Nodes.Snapshot(), cfg.Self), OnCorrupt: s.noteDamage,
 		Options: store.Options{
 			FS: cfg.fs, Memory: cfg.Memory - logMemory(cfg.Memory), Ledger: cfg.Ledger, Log: cfg.Log,
 			DailyJobs: func() []daily.Job { return cfg.Nodes.Snapshot().DailyJobs(cfg.now()) },
-			OnDurable: s.Wake, Replicated: s.replicated, KeepWarm: true, Archive: cfg.Archive,
+			OnDurable: func() { owner.Load().Wake() }, Replicated: func() uint64 { return owner.Load().replicated() },
+			KeepWarm: true, Archive: cfg.Archive,
 			OnDamage: func(error) {
+				s := owner.Load()
 				s.damages.Add(1) // the store has logged it
 				s.mender.Notice()
 				s.Wake()

@@ -95,6 +95,7 @@ func (s *shard) expectKeptStore(machine int, applied uint64) {
 }
 
 func TestADiskWithWhatAnOverrideGaveUpIsKeptWhenItLeavesItsSeat(t *testing.T) {
+	long.Only(t)
 	for name, replaced := range map[string][]int{"for none": {A}, "for another": {A, C}} {
 		t.Run(name, func(t *testing.T) {
 			inCluster(t, func(c *cluster) {
@@ -123,6 +124,7 @@ func (c *cluster) rollBackWhatAHolds() *vfs.MemFS {
 }
 
 func TestADiskWithWhatARollbackLostIsKeptWhenItLeavesItsSeat(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		late := c.rollBackWhatAHolds()
 		c.replace(A)
@@ -132,6 +134,7 @@ func TestADiskWithWhatARollbackLostIsKeptWhenItLeavesItsSeat(t *testing.T) {
 }
 
 func TestARetiredDiskIsKeptIfItsShardHasGivenUpDamage(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		disk := c.backup(C)
 		c.replace(C)
@@ -194,6 +197,7 @@ func TestHeirsSetAsideWhatTheirParentGivesUp(t *testing.T) {
 }
 
 func TestADiskFromBeforeASplitIsKeptOnlyIfTheNewShardHasLostItsHalf(t *testing.T) {
+	long.Only(t)
 	for name, hasLost := range map[string]bool{"after a loss": true, "without one": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -246,6 +250,7 @@ func (f *family) withholdLeaps() {
 }
 
 func TestADiskOfASplitThatARollbackUndidIsKeptAfterAnother(t *testing.T) {
+	long.Only(t)
 	inFamily(t, func(f *family) {
 		var disks []*vfs.MemFS
 		for i := range f.machines {
@@ -311,6 +316,7 @@ func TestADiskOfANewShardIsNotKeptAfterAStandIn(t *testing.T) {
 }
 
 func TestADiskIsKeptIfOnlyOneVoterCanTell(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.impose(false, func(r route) bool { return r.method == holdsCall && r.to != c.machines[A].node })
 		c.replace(C)

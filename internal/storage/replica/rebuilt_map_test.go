@@ -7,10 +7,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
 func TestARebuiltMapLeavesAWholeShardAloneAfterAnEarlierOverride(t *testing.T) {
+	long.Only(t)
 	const symptom = "the whole shard tells of a new loss"
 	knownbug.Expect(t, symptom, func(t *testing.T) {
 		inStory(t, options{}, func(s *story) {

@@ -65,6 +65,7 @@ func (s *shard) loseWhatCMisses() {
 }
 
 func TestALossOnTwoDisksIsNoticedAfterTheServersRestart(t *testing.T) {
+	long.Only(t)
 	for third, loseThird := range map[string]func(*shard){
 		"has long been dead":     func(s *shard) { s.crash(C); time.Sleep(noticeTime) },
 		"has just crashed":       func(s *shard) { s.crash(C) },
@@ -86,6 +87,7 @@ func TestALossOnTwoDisksIsNoticedAfterTheServersRestart(t *testing.T) {
 }
 
 func TestALossOnTwoDisksOfAnEarlierPairIsNoticed(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{writersRecord: true, preferred: new(A), hasThreeMachines: true}, func(s *shard) {
 		s.crash(C)
 		s.awaitFence(C)
@@ -125,6 +127,7 @@ func (s *shard) goBackToCopies(leaps bool) {
 }
 
 func TestCopiesOfAllDisksNeedAnOverrideOrServersWithoutRecords(t *testing.T) {
+	long.Only(t)
 	for name, leaps := range map[string]bool{"from the same term": false, "from a much earlier term": true} {
 		t.Run(name+", the servers keep their records", func(t *testing.T) {
 			inShard(t, options{writersRecord: true}, func(s *shard) {
@@ -220,6 +223,7 @@ func (s *shard) requireOneOverride() {
 }
 
 func TestALostWriteOfAHigherTermStopsTheShard(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{writersRecord: true}, func(s *shard) {
 		s.goBackUnnoticed(func() { s.leapFar(); s.save(y.with(2)) })
 		if floor, commit := s.confirmed().Of(0), s.raftStatus(A).Commit; floor.Term <= commit.Term || floor.Index <= commit.Index {
@@ -271,6 +275,7 @@ func TestALateRootReadsNothingWithoutALeafsWrite(t *testing.T) {
 }
 
 func TestARootThatCannotReachALeafDoesNotHideItsWrite(t *testing.T) {
+	long.Only(t)
 	requireNoReadWithoutALeafsWrite(t, 0, func(s *shard) {
 		s.impose(false, func(r route) bool { return r.method == wire.Confirmed })
 	})

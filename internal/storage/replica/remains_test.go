@@ -109,11 +109,13 @@ func (s *story) returnStoreAlone(logOf func() *vfs.MemFS) {
 }
 
 func TestAStoreWithoutAManifestIsKeptBesideALogFromAfterARollback(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{}, func(s *story) { s.returnStoreAlone(func() *vfs.MemFS { return s.backup(C) }) })
 }
 
 func TestAStoreWithoutAManifestIsKeptBesideAnOlderLog(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{}, func(s *story) { s.returnStoreAlone(func() *vfs.MemFS { return s.first[C] }) })
 }
@@ -128,6 +130,7 @@ func (s *story) hideStores(replicas ...int) {
 }
 
 func TestAStoreWithoutABranchIsTakenBack(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
 		s.write("trimmed", 200, A, B, C)
@@ -141,6 +144,7 @@ func TestAStoreWithoutABranchIsTakenBack(t *testing.T) {
 }
 
 func TestAStoreWithoutABranchIsNotTakenBackAcrossARollback(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
 		kept := maps.Clone(s.want)
@@ -179,6 +183,7 @@ func TestStoresThatWereSetAsideMendTheThird(t *testing.T) {
 }
 
 func TestAStoreWithoutAManifestMakesRoomForARefill(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, crashed := range [][]int{{A}, {A, B, C}} {
 		inShard(t, options{limits: tinyLimits}, func(s *shard) {

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
 func TestARemovedSeatNoteIsWrittenAgain(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		c.replace(C)
 		c.must(c.machines[G].disk.Remove("/data/seat"))
@@ -33,6 +35,7 @@ func TestRemovedLeapsAreWrittenAgain(t *testing.T) {
 }
 
 func TestFilesThatGoBadUnderRunningReplicasInTurnAreWrittenAgain(t *testing.T) {
+	long.Only(t)
 	remove := func(pattern string) func(*shard, int) {
 		return func(s *shard, i int) {
 			fs, file := s.machines[i].disk, s.files(i, pattern)[0]

@@ -1,11 +1,3 @@
-// Package replica runs one storage node's part in its shard: it keeps the shard's log with its two
-// peers, and applies it to the store. docs/replication.md says how, and why.
-//
-// Package raft orders the log, package leadership decides who should lead, and package wal keeps the log on disk.
-// Packages apply, refill, mend and scrub look after the store, package recovery brings a replica or its shard back
-// after a fault, and packages split and heir grow the cluster. This package joins them all to the network, on the one
-// goroutine of package eventloop.
-// The clock only decides when things are tried, retention aside.
 package replica
 
 import (
@@ -120,6 +112,8 @@ type Replica struct {
 
 	// session is the latest one. It may have ended.
 	session atomic.Pointer[session]
+	// storeOwner is the session that hears from the store. It is set before that session begins.
+	storeOwner atomic.Pointer[session]
 	// frozenFor is the reseed in which the last session took part, if that has given its disk up. The blank disk
 	// takes part in its place. The loops hand it on.
 	frozenFor raft.HistoryID
@@ -254,7 +248,12 @@ func (r *Replica) run(ctx context.Context) error {
 	for {
 		s := r.session.Load()
 		cause := s.run()
-		closeErr := s.close()
+		closeErr := s.closeLog()
+		// Opening the store anew would lose its memtables, and writes would wait while every replica replayed its log.
+		if s.hasJoinedStandIn() && closeErr == nil && r.mountWith(ctx, s.store.Load()) == nil {
+			continue
+		}
+		closeErr = errors.Join(closeErr, s.store.Load().Close())
 		if ctx.Err() != nil {
 			return closeErr
 		}

@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/clustermap"
 )
 
 func TestHeirsOfAnIdleShardCanChangeSeats(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFamily(t, func(f *family) {
 		letCut := f.arm()
@@ -35,6 +37,7 @@ func (f *family) askToChangeSeat(machine int) error {
 }
 
 func TestAnHeirKeepsItsSeatForACutThatIsUnderWay(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFamily(t, func(f *family) {
 		leader := f.live(f.awaitPause(f.arm())).session.Load()
@@ -50,6 +53,7 @@ func TestAnHeirKeepsItsSeatForACutThatIsUnderWay(t *testing.T) {
 }
 
 func TestNoCutCountsOnAnHeirThatHasResigned(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFamily(t, func(f *family) {
 		letCut := f.arm()

@@ -42,6 +42,21 @@ func TestAReplicaThatStandsInLosesNothing(t *testing.T) {
 	})
 }
 
+// On a large shard a replay takes half a minute, and all replicas would need it at once.
+func TestAStandInCostsNoReplay(t *testing.T) {
+	inStory(t, options{}, func(s *story) {
+		s.breakThePair()
+		before := s.live(A).session.Load()
+		opened := before.store.Load()
+		s.start(C)
+		s.write("stood in", 3, A, C)
+		if after := s.live(A).session.Load(); after == before || after.store.Load() != opened {
+			s.t.Error("the seed has not gone on with its open store in a new history")
+		}
+		s.finish(raft.None)
+	})
+}
+
 // The power of each replica that takes part fails at each of its syncs in turn.
 func TestAReseedOutlastsACrashAtAnyStep(t *testing.T) {
 	long.Only(t)

@@ -17,6 +17,7 @@ import (
 )
 
 func TestTheScrubFindsReplicasWhoseSoundFilesDiffer(t *testing.T) {
+	long.Only(t)
 	// Two histories of one shard have the same indexes and series, and differ in one value.
 	history := func(s *shard, value float64) {
 		s.save(newMeterDay(daysAgo(10), 20, 50)...)

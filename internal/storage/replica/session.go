@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 	"kestrelgrid.example/sluice/internal/storage/replica/split"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
+	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
 // A session is one incarnation of a replica. It lasts from opening the disk until the replica closes or the disk fails.
@@ -75,8 +76,8 @@ type session struct {
 	readiness readiness
 }
 
-// newSession returns one whose store is open.
-func newSession(ctx context.Context, r *Replica) (s *session, err error) {
+// newSession returns one whose store is open. It opens that, unless the last session has left it so.
+func newSession(ctx context.Context, r *Replica, kept *store.Store) (s *session, err error) {
 	s = &session{Replica: r}
 	s.Loop = eventloop.New(ctx, eventloop.Config{Logger: r.cfg.Log, Explain: explainEnd, Admit: func() error {
 		if s.heir.Load() != nil {
@@ -87,7 +88,10 @@ func newSession(ctx context.Context, r *Replica) (s *session, err error) {
 	s.peers = &peerSet{network: r.cfg.Network, nodes: r.cfg.Nodes, shard: r.cfg.Self.Shard, view: &s.view}
 	s.identities = &identities{name: r.cfg.Self.Name, locate: r.cfg.Locate, peers: s.peers}
 	s.parts = newParts(s)
-	if err = s.store.Open(); err != nil {
+	if r.storeOwner.Store(s); kept != nil {
+		s.store.Keep(kept)
+		s.mender.Notice() // the last session may have heard of damage as it ended
+	} else if err = s.store.Open(); err != nil {
 		s.End(err)
 		return nil, err
 	}
@@ -139,19 +143,26 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	s.room.check()
 	s.messenger.forgetLeavers()
 	if before := s.session.Load(); before != nil && errors.Is(context.Cause(before.Ctx), errRestart) {
-		joined := before.mapSync.Reseed
-		isStandIn := joined.Lossless && joined.History.ID != before.view.Load().History.ID
+		joined, isStandIn := before.mapSync.Reseed, before.hasJoinedStandIn()
 		if isStandIn {
 			s.firstInquiry = before.firstInquiry
 		}
 		for _, peer := range raft.Peers(s.self) {
-			if before.contacts[peer].isAway() || isStandIn && peer == joined.Roster.Out() { // recovery would wait for another call to it
+			// A peer that has begun this history first is not away.
+			wasAhead := isStandIn && before.node.IsStranger(peer)
+			if before.contacts[peer].isAway() && !wasAhead || isStandIn && peer == joined.Roster.Out() { // recovery would wait for another call to it
 				s.node.Unreachable(peer)
 			}
 		}
 	}
 	s.probedAt = s.Now
 	s.publish()
+}
+
+// hasJoinedStandIn reports whether the session has ended by joining a history that continues its own without loss.
+func (s *session) hasJoinedStandIn() bool {
+	joined := s.mapSync.Reseed
+	return errors.Is(context.Cause(s.Ctx), errRestart) && joined.Lossless && joined.History.ID != s.view.Load().History.ID
 }
 
 // run is the loop. It returns why the session has ended.
@@ -264,9 +275,10 @@ func (s *session) synced(began time.Time) {
 	s.leadership.Synced(s.Now, s.syncTime)
 }
 
-func (s *session) close() error {
+// closeLog ends all work of the session, and leaves only its store open.
+func (s *session) closeLog() error {
 	s.Workers.Wait()
 	s.lender.Close()
 	s.Notify()
-	return errors.Join(s.log.Close(), s.store.Load().Close())
+	return s.log.Close()
 }

@@ -210,7 +210,7 @@ func (s *shard) restartRootsWith(known ...*topology.Topology) {
 			s.dying.Go(old.Close)
 		}
 		root, err := placer.Open(placer.Config{
-			Client: &placer.Client{Topology: s.layouts[i], Network: s.process(node)}, Self: node, TendEvery: s.tendEvery,
+			Client: &placer.Client{Topology: s.layouts[i], Network: s.process(node), Self: node}, Self: node, TendEvery: s.tendEvery,
 			Log: slog.New(traceHandler{&s.trace, node.Name}), Random: seeded(s.options.seed + node.ID() + uint64(time.Now().UnixNano())),
 		})
 		s.must(err)

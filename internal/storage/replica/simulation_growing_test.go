@@ -20,6 +20,7 @@ var growings = flag.Uint64("growings", long.Count[uint64](200, 5), "how many see
 // A new shard's heirs, too, have one bad disk at a time. Readers state every modulus that a shard has ever had.
 // At the end all shards must be whole, and rid of each other's series.
 func TestGrowing(t *testing.T) {
+	long.Only(t)
 	events := []string{
 		"saved", "deleted", "replaced", "withdrawn", "refused as withdrawn", "death", "an heir dies", "an heir is drained", "wipe", "old disk",
 		"live damage", "old layout", "the map is down", "the map goes back", "override", "an heir copies a snapshot",

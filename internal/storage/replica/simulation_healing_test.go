@@ -40,6 +40,7 @@ func TestHealing(t *testing.T) {
 
 // Each has once left a shard with one voter for good.
 func TestHealingsThatHaveFailed(t *testing.T) {
+	long.Only(t)
 	runSeeds(t, simulateHealing,
 		102844, // a spare got a seat in both shards
 		103935, // the map forgot which seat was out, and no leader was left to tell it

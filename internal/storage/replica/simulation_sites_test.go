@@ -20,6 +20,7 @@ var siteSchedules = flag.Uint64("site-schedules", long.Count[uint64](60, 3), "ho
 // of a roster, so that keeps every saved write on disks in two sites. At the end one site loses all its disks, and the
 // other two must show every saved write.
 func TestHealingInSites(t *testing.T) {
+	long.Only(t)
 	runSchedules(t, *siteSchedules, 60, func(t *testing.T, seed uint64, verbose bool) map[string]int {
 		return simulateFleet(t, rand.New(rand.NewPCG(seed, 3)), options{seed: seed, verbose: verbose, hasSites: true})
 	}, []string{"saved", "death", "drain", "a spare votes", "a site loses power", "a site is cut off", "a site is destroyed"})
@@ -27,6 +28,7 @@ func TestHealingInSites(t *testing.T) {
 
 // TestGrowingInSites is the same for TestGrowing.
 func TestGrowingInSites(t *testing.T) {
+	long.Only(t)
 	runSchedules(t, *siteSchedules, 60, func(t *testing.T, seed uint64, verbose bool) map[string]int {
 		random := rand.New(rand.NewPCG(seed, 4))
 		o := options{seed: seed, verbose: verbose, hasSites: true, growth: pick(random, growth{1, 2}, growth{2, 3}, growth{1, 3})}

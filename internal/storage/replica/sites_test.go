@@ -65,6 +65,30 @@ func TestASiteThatHasJustReturnedStandsInQuickly(t *testing.T) {
 	}
 }
 
+// Site y is cut off, and x dies just before the cut ends. Connections that had stalled come back one by one, as TCP
+// tries them again. Here y's own calls get through first, and one more call to y fails after y has said all that it had to.
+func TestASiteThatWasCutOffStandsInQuickly(t *testing.T) {
+	long.Only(t)
+	for seed, stall := range []time.Duration{0, 1500 * time.Millisecond, 2500 * time.Millisecond, 4 * time.Second} {
+		t.Run(stall.String(), func(t *testing.T) {
+			t.Parallel()
+			inRegion(t, options{seed: uint64(seed), lacksNotaries: true}, 12, func(r *region) {
+				mend := r.impose(true, place("y").carries)
+				mendLast := r.impose(true, func(m route) bool { return m.method == wire.Raft && m.from.Rack == "z" && m.to.Rack == "y" })
+				time.Sleep(6 * time.Second)
+				r.powerOff("x")
+				mend()
+				time.Sleep(stall)
+				mendLast()
+				took := r.awaitSaves(1)
+				if r.t.Log(took); took > maxSitePause {
+					r.t.Errorf("%s: %v", writesPause, took)
+				}
+			})
+		})
+	}
+}
+
 // blackOut cuts the power of the sites in an order, and gives it back to all but one.
 // It calls tamper while all are dark.
 func (r *region) blackOut(order string, gap time.Duration, dead string, tamper func()) (revive func()) {

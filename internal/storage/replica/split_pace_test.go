@@ -8,11 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
 func TestASenderKeepsUpWithARowOfSplits(t *testing.T) {
+	long.Only(t)
 	knownbug.Expect(t, "the sender has stayed behind", sendDuringSplits)
 }
 

@@ -194,6 +194,7 @@ func TestAnHeirsLogWaitsForItsStore(t *testing.T) {
 }
 
 func TestNoCutIsMadeWithoutThreeSoundHeirsAndTheMap(t *testing.T) {
+	long.Only(t)
 	for name, trouble := range map[string]func(*family) (end func()){
 		"an heir lags": func(f *family) func() {
 			defer f.saveMore()
@@ -400,6 +401,7 @@ func TestAParentThatGoesBackBeforeItsCutMakesItAgain(t *testing.T) {
 }
 
 func TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt(t *testing.T) {
+	long.Only(t)
 	inFamily(t, func(f *family) {
 		var disks []*vfs.MemFS
 		for i := range f.machines {

@@ -30,6 +30,7 @@ func (f *family) saveOldDay() {
 }
 
 func TestNewMachinesWithAStaleRetentionExpireNothing(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFamily(t, func(f *family) {
 		f.saveOldDay()
@@ -46,6 +47,7 @@ func TestNewMachinesWithAStaleRetentionExpireNothing(t *testing.T) {
 }
 
 func TestANewDiskDoesNotTakeTheRetentionOfAnOutvotedPeer(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFamily(t, func(f *family) {
 		start := func(i int) {
@@ -92,6 +94,7 @@ func TestSparesThatLoseTheirNotesExpireNothing(t *testing.T) {
 }
 
 func TestSparesWithAStaleRetentionExpireNothingUntilTheirFilesChange(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFamily(t, func(f *family) {
 		f.saveOldDay()
@@ -113,6 +116,7 @@ func TestSparesWithAStaleRetentionExpireNothingUntilTheirFilesChange(t *testing.
 }
 
 func TestANewDiskBesideAStaleFileExpiresNothing(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for right := range raft.Size {
 		inFamily(t, func(f *family) {
@@ -154,6 +158,7 @@ func (f *family) splitBesideStaleFiles() (letAsk func()) {
 }
 
 func TestHeirsGoOnAskingTheirParentForItsRetention(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFamily(t, func(f *family) {
 		letAsk := f.splitBesideStaleFiles()
@@ -168,6 +173,7 @@ func TestHeirsGoOnAskingTheirParentForItsRetention(t *testing.T) {
 }
 
 func TestTheSuccessorsOfHeirsDoNotConfirmTheirGuess(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, replace := range map[string]func(f *family, seat int){
 		"drained": func(f *family, seat int) {

@@ -113,9 +113,9 @@ func (s *session) waiting() string {
 		done, size := humanize.IBytes(uint64(refill.Done)), humanize.IBytes(uint64(refill.Size))
 		return fmt.Sprintf("copying from %s: %s of %s", s.name(v, refill.Source), done, size)
 	case v.isFrozenWithoutMap():
-		return "frozen for a reseed, which only the map can end: " + explainMapFailure(v)
+		return "paused for an override or a takeover, which only the map can finish: " + explainMapFailure(v)
 	case v.Frozen:
-		return "frozen for a reseed"
+		return "paused for an override or a takeover"
 	case v.salvages:
 		return s.salvager.explain()
 	case v.blocked:
@@ -206,8 +206,8 @@ func (r *Replica) explain(v *view) string {
 	absent := strings.Join(away, " and ")
 	switch {
 	case v.obstacle == raft.OtherFounding:
-		return fmt.Sprintf("its disk is from a founding of the shard at %s, and the map has another; "+
-			"move its folder away, or see `sluice override`", v.History.Founding)
+		return fmt.Sprintf("its disk was initialized at %s, but the cluster uses the data of another `sluice init`; "+
+			"move its folder away, or see `sluice override --keep-founding`", v.History.Founding)
 	case v.neverUsed:
 		return "all three disks of its shard are empty; if the cluster is new, stop its storage nodes, " +
 			"run `sluice init`, and start them again; if the disks were lost, see `sluice override`"
@@ -220,7 +220,8 @@ func (r *Replica) explain(v *view) string {
 	case v.obstacle == raft.MapAway:
 		return explainMapFailure(v)
 	case v.obstacle == raft.MapOlder:
-		return "its disk has had a reseed that the map does not know; empty it if its peers are ready, or see `sluice override`"
+		return "its disk has been through an override or a takeover that the map has no record of; " +
+			"empty it if its peers are ready, or see `sluice override`"
 	case v.mayStandIn:
 		return fmt.Sprintf("waits for %s, or to take its place, %s; if that has none for good, see `sluice override`", absent, needsMap)
 	case v.obstacle == raft.PartnerAway && v.Roster.Term > 0 && !v.Roster.Fixed && !v.LastRoster.Fixed:

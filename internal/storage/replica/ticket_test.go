@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -205,6 +206,7 @@ func TestATicketEndsWhenLaterEditsAreForgotten(t *testing.T) {
 
 // A replacement of many series takes several calls, and its scope is a selector.
 func TestATicketServesBesideAStreamOfOtherEdits(t *testing.T) {
+	long.Only(t)
 	var many []write.Series
 	for i := range 3000 {
 		one := point{"x", daysAgo(0)}.with(7)
@@ -233,6 +235,7 @@ func TestATicketServesBesideAStreamOfOtherEdits(t *testing.T) {
 }
 
 func TestATicketOutlastsASplitButNoEditOfTheNewHalf(t *testing.T) {
+	long.Only(t)
 	moving, staying := point{"a", daysAgo(0) + 1}, point{"c", daysAgo(0) + 1}
 	for _, correctedAt := range []string{"no time", "before", "after"} {
 		inFamily(t, func(f *family) {

@@ -19,6 +19,10 @@ const eraseEvery = 10 * time.Second
 // It may have completed a copy just before, and so its machine gets the time to boot.
 const goneAfter = 10 * time.Minute
 
+// A large shard's seal frees gigabytes of log. Deleting those at once would take seconds, in which the loop saved no write.
+// So it deletes files of about the size of trimBatches every trimEvery, which is up to 320 MiB a second.
+const trimBatches, trimEvery = 16, 100 * time.Millisecond
+
 // A trimmer keeps the log short. It belongs to the loop.
 type trimmer struct {
 	loop        *eventloop.Loop
@@ -35,6 +39,7 @@ type trimmer struct {
 	// The log up to eraseThrough may hold deleted or expired samples, so it must be trimmed that far.
 	eraseThrough uint64
 	lastRoll     time.Time
+	nextTrim     time.Time
 	// purged is the store's Purged at that time.
 	purged int64
 	flush  eventloop.Job
@@ -97,8 +102,20 @@ func (t *trimmer) trim() bool {
 	if t.entries.damaged <= durable {
 		through = max(through, t.entries.damaged)
 	}
-	t.node.Trim(through)
+	t.trimStep(through)
 	return t.node.Base() > base
+}
+
+// trimStep trims towards an index, and leaves to later steps the files that are too many for one.
+func (t *trimmer) trimStep(through uint64) {
+	if !t.loop.Due(t.nextTrim) {
+		return
+	}
+	if most := t.log.EndOfFiles(trimBatches * int64(t.limits.batchBytes)); t.log.FreedBy(through) > t.log.FreedBy(most) {
+		through, t.nextTrim = most, t.loop.Now.Add(trimEvery)
+		t.loop.Due(t.nextTrim)
+	}
+	t.node.Trim(through)
 }
 
 // isPastHelp reports whether a peer is gone, and the log no longer has the entries after its last.

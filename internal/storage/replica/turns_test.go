@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -28,6 +29,7 @@ var changes = map[string]change{
 }
 
 func TestADistantServerGoesOnBesideSustainedEdits(t *testing.T) {
+	long.Only(t)
 	const distance, count = 12 * time.Millisecond, 5
 	for _, near := range []string{"replacements", "deletions"} {
 		for far, change := range changes {

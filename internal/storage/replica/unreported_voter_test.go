@@ -13,6 +13,7 @@ import (
 // The leader crashes before the map has heard that G votes. The drain is undone, so the map takes G for a spare, and
 // G's disk is emptied. The leader cannot recover without G, and G takes no seat that the map does not give it.
 func TestAFollowerTellsTheMapOfANewVoterThatHasLostItsDisk(t *testing.T) {
+	long.Only(t)
 	loseAnUnreportedVoter(t, func(leader int) []int { return []int{leader, G} })
 }
 

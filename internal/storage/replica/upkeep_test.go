@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/write"
@@ -113,6 +115,36 @@ func TestTheLogStaysShortWhileTheMemtableHasRoom(t *testing.T) {
 				s.t.Errorf("replica %d has %d files of log", i, files)
 			}
 		}
+	})
+}
+
+func TestWritesGoOnWhileALongLogIsDeleted(t *testing.T) {
+	const writes, removal = 1000, 5 * time.Millisecond
+	long := limits{batchBytes: 200, entries: 10 * writes, unflushedBytes: 1 << 30, segmentBytes: 500}
+	inShard(t, options{memory: 64 << 20, limits: long}, func(s *shard) {
+		at := int64(0)
+		for ; at < writes; at++ {
+			s.save(point{"x", at}.with(1))
+		}
+		files := len(s.files(A, "log/*.log"))
+		for _, m := range s.machines {
+			m.intercept(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, ".log") {
+					time.Sleep(removal)
+				}
+				return nil
+			})
+		}
+		for i := range s.machines {
+			s.must(s.live(i).session.Load().store.Load().Flush(s.t.Context()))
+		}
+		s.awaitEvery(10*time.Millisecond, "trimmed", func() bool {
+			if took := s.save(point{"x", at}.with(1)); took > time.Duration(files)*removal/4 {
+				s.t.Fatalf("a write took %v, while %d files were deleted", took, files)
+			}
+			at++
+			return len(s.files(A, "log/*.log")) < files/2
+		})
 	})
 }
 

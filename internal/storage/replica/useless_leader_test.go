@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/write"
@@ -25,6 +26,7 @@ func (s *shard) requireSavedWithin(limit time.Duration, batch ...write.Series) {
 
 // As behind a wrong firewall rule, everybody can still call it.
 func TestALeaderThatCannotCallItsPeersIsReplaced(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(30) {
 		inShard(t, options{seed: seed, syncTime: 5 * time.Millisecond}, func(s *shard) {
 			s.setMaxDelay(30 * time.Millisecond)

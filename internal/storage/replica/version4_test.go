@@ -122,6 +122,7 @@ func TestAStoreThatRejoinedAfterAnOverrideOfAnEarlierReleaseIsKept(t *testing.T)
 }
 
 func TestADiskThatAnEarlierReleaseGaveUpIsSetAside(t *testing.T) {
+	long.Only(t)
 	// Two overrides that did not know of each other began the same era. Only version 5 tells their disks apart.
 	type disaster struct {
 		era        uint64

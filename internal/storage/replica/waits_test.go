@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -28,6 +29,7 @@ func TestASlowLinkBesideAFenceHoldsUpNoWrite(t *testing.T) {
 
 // Each answer that trickles through makes the pair look sound again.
 func TestAPairsLeaderOnASlowLinkGivesWayToTheReplicaThatIsBack(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(10) {
 		inShard(t, options{seed: seed}, func(s *shard) {
 			s.save(x.with(1))

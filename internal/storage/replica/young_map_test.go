@@ -7,12 +7,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
 // The three founders keep the map until it has moved to four placers, and they cannot outlast a death and an empty disk.
 // On a busy machine that move can take longer than a fence, so the cluster may not pass for ready before it.
 func TestANewClusterOutlastsTwoFaultsInTurnOnceItIsReady(t *testing.T) {
+	long.Only(t)
 	for _, rootDelay := range []time.Duration{0, 50 * time.Millisecond, 150 * time.Millisecond, 300 * time.Millisecond, 450 * time.Millisecond} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(rootDelay, "-", seed), func(t *testing.T) {

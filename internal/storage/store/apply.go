@@ -98,7 +98,7 @@ func (s *Store) touch() {
 }
 
 func (s *Store) applySamples(ctx context.Context, index uint64, cmd []byte, dropped *incomparable) (Result, error) {
-	if err := s.makeRoom(ctx); err != nil && !s.mayOverdraw(err) {
+	if err := s.makeRoom(ctx); err != nil && !s.overdraw(err) {
 		return Result{}, err
 	}
 	w, err := s.newWriter()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -75,6 +76,7 @@ func TestDigestsOfShiftedPiecesTakeOneRequest(t *testing.T) {
 }
 
 func TestSlowReadersDoNotHoldUpALateWrite(t *testing.T) {
+	long.Only(t)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the race detector crashes if two threads fire a bubble's timers at once
 	synctest.Test(t, func(t *testing.T) {
 		const count, readers = 2000, 200

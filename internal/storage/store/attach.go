@@ -113,7 +113,7 @@ func (s *Store) applyAttachment(ctx context.Context, index uint64, cmd []byte) e
 }
 
 func (s *Store) attach(ctx context.Context, index uint64, a command.Attachment) error {
-	if err := s.makeRoom(ctx); err != nil && !s.mayOverdraw(err) {
+	if err := s.makeRoom(ctx); err != nil && !s.overdraw(err) {
 		return err
 	}
 	w, err := s.newWriter()

@@ -131,7 +131,7 @@ func (c *fileComparison) settle(d *doubt, segments []*version.SegmentFile) error
 	} else {
 		open.CompareEach(func() bool {
 			span := open.Span()
-			failure := c.store.versions.Notice(c.compareCase(open, d.isSealed, segments))
+			failure := c.store.versions.Notice(c.compareCase(open, d.isSealed, c.narrow(segments, open)))
 			if errors.Is(failure, ErrCorrupt) {
 				givenUp.samples, givenUp.times = givenUp.samples+1, givenUp.times.Hull(span)
 			} else if failure != nil {
@@ -150,6 +150,14 @@ func (c *fileComparison) settle(d *doubt, segments []*version.SegmentFile) error
 		c.reading.Failure, c.reading.Failed = err, d.index
 	}
 	return nil
+}
+
+// narrow returns those of an item's segments that may hold what is left of it. A time must meet the same damage in a run
+// as by itself. Otherwise its first value could be given up, and a second, which was refused, be saved.
+func (c *fileComparison) narrow(segments []*version.SegmentFile, open *verdict.Case) []*version.SegmentFile {
+	c.sealed.index.mu.RLock()
+	defer c.sealed.index.mu.RUnlock()
+	return slices.DeleteFunc(slices.Clone(segments), func(f *version.SegmentFile) bool { return !c.sealed.index.mayHold(f, open.Number, open.Span()) })
 }
 
 // compareCase goes through the memtables and the segments, the newest first, until no sample is left.

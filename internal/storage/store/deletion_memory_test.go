@@ -148,6 +148,7 @@ func TestAStoreThatCannotPurgeSaysWhyItAppliesNoMore(t *testing.T) {
 }
 
 func TestAManifestWithTooManyDeletionsIsWorkedOffInTurns(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		held, m := newHeldDisk(t), model{}

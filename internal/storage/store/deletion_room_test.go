@@ -8,11 +8,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/selector"
 )
 
 // Purges stop long before a store is Full: as soon as a day no longer fits the free space.
 func TestAWholeDayCanBeDeletedWhileDeletionsWaitForRoom(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		small, random := newSizedDisk(), rand.New(rand.NewPCG(1, 2))

@@ -3,6 +3,7 @@ package store
 import (
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -17,6 +18,7 @@ func TestADeletionSparesNamesOfTwoParts(t *testing.T) {
 
 // Together these alternatives have too many states for one table.
 func TestADeletionTakesNamesOfTwoParts(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, pattern := range []string{
 		joinNumbered(".*f%[1]x.*l%[1]d.*", "|", 10),

@@ -183,6 +183,7 @@ func (m *meters) fill(first int) (days int) {
 }
 
 func TestAFullStoreAppliesWhatItTookAndFreesDays(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		m := newMeters(t, 150, epoch, Options{Memory: 2 << 20})

@@ -41,6 +41,7 @@ func irregularMinute(random *rand.Rand, count, m int) (items []write) {
 }
 
 func TestABacklogThatWorkersApplyGivesTheSameStore(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	leader, follower, m := newStore(t, Options{}), newStore(t, Options{}), model{}
 	random := rand.New(rand.NewPCG(1, 2))
@@ -88,6 +89,7 @@ func TestABacklogThatWorkersApplyGivesTheSameStore(t *testing.T) {
 }
 
 func TestASealOnSeveralCoresWritesTheSameFiles(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	if runtime.GOMAXPROCS(0) < 3 {
 		t.Skip("a seal takes workers only with three cores")
@@ -130,6 +132,7 @@ func TestASealOnSeveralCoresWritesTheSameFiles(t *testing.T) {
 
 // A memtable without room for a sample of each series is sealed every minute.
 func TestAStoreWithManySeriesForItsMemoryLeasesWhatScansLeaveIdle(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const meters, memory = 20_000, 3 << 20
@@ -294,7 +297,10 @@ func TestDensityCatchesMutants(t *testing.T) {
 	const backlog, seal, gaps = "TestABacklogThatWorkersApplyGivesTheSameStore", "TestASealOnSeveralCoresWritesTheSameFiles",
 		"TestABacklogAfterAnOutageIsSavedWithoutReadsAndItsRepeatsAreStillFound"
 	const burst, ragged = "TestABurstOfWritesNeverWaitsForMuchOfASeal", "TestAMissingMinuteNeedsNoReadThoughASealHasCutTheSeriesRaggedly"
+	const overdraft = "TestAStoreThatSealsHasRoomForAMinuteOfItsSeriesEvenIfTheDiskFills"
 	requireCaught(t, map[string][]string{
+		"the cache keeps its memory":              {overdraft, "room.go", "s.cache.turnOff()", ""},
+		"the cache stays cold":                    {overdraft, "room.go", "s.warmer.warmAfter(0)", ""},
 		"a seal opens all room at once":           {burst, "memory.go", "0) * 3 / 4", "0) * 0"},
 		"a ragged end hides a gap":                {ragged, "segment/gaps.go", "< inner+raggedMillis", "< inner"},
 		"workers leave the memtable's end behind": {backlog, "head/pusher.go", "h.Times.Hull(p.times), h.series", "h.Times, h.series"},

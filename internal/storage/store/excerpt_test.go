@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/daily"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -123,6 +124,7 @@ func (n *nights) excerptFiles() []string {
 }
 
 func TestANightReadsOnlyWhatItSends(t *testing.T) {
+	long.Only(t)
 	withNights(t, 1500, func(n *nights) {
 		raw := dailyJob(tenth, oslo, 2)
 		n.learn(raw)
@@ -152,6 +154,7 @@ func TestANightReadsOnlyWhatItSends(t *testing.T) {
 }
 
 func TestALookBackCutsTheExcerptsWithoutReadingTheirOrigins(t *testing.T) {
+	long.Only(t)
 	withNights(t, 1500, func(n *nights) {
 		raw := dailyJob(tenth, oslo, 2)
 		n.learn(raw)

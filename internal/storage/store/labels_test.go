@@ -36,6 +36,7 @@ func listInFrames(t *testing.T, s *Store, req stream.Request, frameRecords int) 
 }
 
 func TestAListThatIsParkedAfterEachFrameDoesLittleAgain(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const count = 30_000
@@ -54,6 +55,7 @@ func TestAListThatIsParkedAfterEachFrameDoesLittleAgain(t *testing.T) {
 }
 
 func TestAListWithinADayReadsChunksOnlyWhereAGapMayCoverItsRange(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const hour = 60 * minute
@@ -212,6 +214,7 @@ func TestEvidenceFromSeveralSegmentsAddsUp(t *testing.T) {
 }
 
 func TestAListOfValuesPassesOverThoseOfEndedSeries(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const ended = 40_000
 	disk, m := &meteredDisk{FS: vfs.NewMem(), suffix: version.TableSuffix}, model{}

@@ -59,8 +59,9 @@ func (m *memory) room(v *version.View) int64 {
 
 // allowance returns what the memtables may hold during a seal. A quarter of the room that was free when the seal began
 // is open at once, and the rest opens up as the seal advances. So a burst of writes is slowed evenly, and never stopped until the seal ends.
-func (m *memory) allowance(v *version.View, seal compact.Progress) int64 {
+func (m *memory) allowance(v *version.View, seal compact.Progress, moreRoom int64) int64 {
 	_, wait := m.limits(v)
+	wait += moreRoom
 	heldBack := max(wait-seal.BytesAtStart, 0) * 3 / 4
 	return wait - int64(float64(heldBack)*(1-seal.Done))
 }
@@ -70,7 +71,7 @@ func (m *memory) admits(v *version.View, seal compact.Progress) bool {
 	// The last memtable that may be frozen takes its new series at the pace of the seal too.
 	mayAddSeries := v.MaySealMore() || float64(v.Active.Series.Len()) <= float64(m.budget.FreshSeries())*(1+7*seal.Done)/8 || seal.Done == 1
 	// Writes would stop after each step by which the memtable grows, if its spare bytes counted.
-	return mayAddSeries && v.MemtableBytes()-v.Active.SpareBytes.Load() <= m.allowance(v, seal)
+	return mayAddSeries && v.MemtableBytes()-v.Active.SpareBytes.Load() <= m.allowance(v, seal, 0)
 }
 
 // isSpare reports whether the memtables have taken less than a third of the slack.

@@ -201,6 +201,7 @@ type diskWithoutLinks struct{ vfs.FS }
 func (diskWithoutLinks) Link(string, string) error { return syscall.EPERM }
 
 func TestWithoutHardLinksASegmentOfMonthsIsPurgedAndSplitWhole(t *testing.T) {
+	long.Only(t)
 	withGiant(t, diskWithoutLinks{vfs.Default}, func(t *testing.T, g *giant) {
 		g.upgrade(g.held * 3 / 4)
 		must(apply(g.Store, deletion(g.Store, "*", series.MinTime, epoch+giantDays/2*day-1)))
@@ -213,6 +214,7 @@ func TestWithoutHardLinksASegmentOfMonthsIsPurgedAndSplitWhole(t *testing.T) {
 }
 
 func TestWithoutHardLinksAMendWaitsForRoom(t *testing.T) {
+	long.Only(t)
 	withGiant(t, diskWithoutLinks{vfs.Default}, func(t *testing.T, g *giant) {
 		found := g.damage(g.held / 2)
 		g.upgrade(g.held / 3)

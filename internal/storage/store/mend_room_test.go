@@ -151,6 +151,7 @@ func TestAMendKeepsReplacementsOfWhatOtherSegmentsHold(t *testing.T) {
 
 // The mend of the late readings fetches the replacements too. But only their own segment has the old values purged.
 func TestAMendKeepsAReplacementThatAnotherMendHasCopied(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	s, peer := newStore(t, Options{}), newStore(t, Options{})
 	m := daysInOrder(t, 40, s, peer)

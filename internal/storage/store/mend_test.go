@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/compact"
@@ -306,6 +307,7 @@ func TestAMendBringsNothingBackThatWasDeletedDuringAMerge(t *testing.T) {
 }
 
 func TestTwoTablesThatHaveLostDifferentKeysMendEachOther(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	var stores [2]*Store
 	m := model{}

@@ -22,8 +22,9 @@ type numberCache struct {
 	mu         sync.RWMutex
 	generation uint64
 	parts      []cachePart
-	maxSlots   int // of a part
-	crowding   int // counts the series that have found their part full
+	maxSlots   int  // of a part
+	crowding   int  // counts the series that have found their part full
+	isOff      bool // see turnOff
 }
 
 const (
@@ -93,7 +94,7 @@ func (c *numberCache) put(generation uint64, ids []series.ID, numbers []uint64, 
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if generation != c.generation {
+	if generation != c.generation || c.isOff {
 		return
 	}
 	for n, i := range indexes {
@@ -121,7 +122,7 @@ func (c *numberCache) put(generation uint64, ids []series.ID, numbers []uint64, 
 }
 
 func (c *numberCache) grow(p *cachePart, slots int) {
-	if slots = min(max(slots, 64), c.maxSlots); slots > len(p.slots) {
+	if slots = min(max(slots, 64), c.maxSlots); slots > len(p.slots) && !c.isOff {
 		c.bytes.Add(int64(slots-len(p.slots)) * cacheSlotBytes)
 		p.resize(slots)
 	}
@@ -144,7 +145,9 @@ func (c *numberCache) load(generation uint64, found []cacheSlot) bool {
 		return false
 	}
 	for _, s := range found {
-		c.partOf(s.id).add(s)
+		if p := c.partOf(s.id); len(p.slots) > 0 { // or else the cache has been off since they were expected
+			p.add(s)
+		}
 	}
 	return true
 }
@@ -166,6 +169,24 @@ func (c *numberCache) forget(isUnwanted func(number uint64) bool) {
 		c.parts[i].deleteFunc(isUnwanted)
 		c.mu.Unlock()
 	}
+}
+
+// turnOff frees all of the cache's memory. It remembers nothing until turnOn.
+func (c *numberCache) turnOff() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range c.parts {
+		c.parts[i].slots, c.parts[i].used = nil, 0
+	}
+	c.isOff = true
+	c.bytes.Store(0)
+}
+
+func (c *numberCache) turnOn() (wasOff bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wasOff, c.isOff = c.isOff, false
+	return wasOff
 }
 
 // A cachePart is a hash table with linear probing, whose slots are in the order of a table's IDs, so that

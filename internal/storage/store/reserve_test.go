@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
@@ -103,6 +104,7 @@ func TestDeletionsFreeADiskWhoseFreeSpaceAnotherProgramKeepsTaking(t *testing.T)
 
 // Any one operation fails, further swaps follow, and the power may fail in the middle of each write.
 func TestACrashInAnySwapLeavesAManifest(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for failing, operations := 0, 1; failing < operations; failing++ {
 		mem := vfs.NewCrashableMem()

@@ -29,13 +29,15 @@ func (s *Store) Full() bool {
 // memoryPerLogByte is about what commands take in a memtable, at most.
 const memoryPerLogByte = 4
 
-// NeedsSeal reports whether commands of so many bytes could be applied only after a seal.
-// If the disk filled before that had ended, they would hold up all reads.
+// NeedsSeal reports whether commands of so many bytes could be applied only after a seal, even with the memory
+// that the memtables get on a full disk. If the disk filled before that seal had ended, they would hold up all reads.
+// The room opens at the pace of a running seal, so a follower that the shard needs slows its writes, and does not stop them.
 func (s *Store) NeedsSeal(logBytes int64) bool {
 	v := s.versions.Current()
-	_, total := s.memory.limits(v)
+	// The cache grows with the series, as a seal's time does. So a follower can log most of what its peers save during its seal.
+	total := s.memory.allowance(v, s.jobs.SealProgress(), s.cache.bytes.Load())
 	if len(v.Frozen) == 0 {
-		total += s.versions.Budget.Command() // what mayOverdraw allows, so that a store which keeps pace holds up no write
+		total += s.versions.Budget.Command() // what overdraw allows, so that a store which keeps pace holds up no write
 	}
 	if v.MemtableBytes()+memoryPerLogByte*logBytes <= total && v.MaySealMore() {
 		return false
@@ -49,14 +51,33 @@ func (s *Store) IsSealing() bool { return len(s.versions.Current().Frozen) > 0 }
 // IsPacedBySeal reports whether Apply may be slow only because it keeps pace with a large seal that is under way.
 func (s *Store) IsPacedBySeal() bool { return s.jobs.IsAdvancingSeal() }
 
-// mayOverdraw reports whether a command may go into the memtables, although making room for it has failed with err.
+// overdraw reports whether a command may go into the memtables, although making room for it has failed with err.
 // If another program takes the room that was kept for a seal, the commands under way would otherwise hold up all
-// reads, and the deletion that frees the disk. No more follow, and the merges, whose memory they take, have stopped.
-func (s *Store) mayOverdraw(err error) bool {
+// reads, and the deletion that frees the disk. No more follow. So they take the memory of the merges, which have
+// stopped, and then that of the cache of numbers, which only writes use.
+func (s *Store) overdraw(err error) bool {
 	v := s.versions.Current()
-	_, total := s.memory.limits(v)
-	_, count := v.CountFrozen()
-	return errors.Is(err, ErrFull) && count < version.MaxFrozen && v.MemtableBytes() <= total+s.versions.Budget.Command()
+	if _, count := v.CountFrozen(); !errors.Is(err, ErrFull) || count >= version.MaxFrozen {
+		return false
+	}
+	fits := func() bool {
+		_, total := s.memory.limits(v)
+		return v.MemtableBytes() <= total+s.versions.Budget.Command()
+	}
+	if !fits() {
+		s.cache.turnOff()
+	}
+	return fits()
+}
+
+// afterSeal gives the cache its memory back, if overdraw has taken that.
+func (s *Store) afterSeal() {
+	if s.cache.turnOn() {
+		s.warmer.warmAfter(0)
+	}
+	if s.opts.OnDurable != nil {
+		s.opts.OnDurable()
+	}
 }
 
 // SealFailure returns why the last seal has failed, unless the disk was only full. Such a store soon refuses

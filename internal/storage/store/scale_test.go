@@ -215,6 +215,7 @@ func TestAWaitingScanKeepsNoSealedMemtable(t *testing.T) {
 }
 
 func TestADayBecomesOneSegmentHoursAfterMidnight(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m := newStore(t, Options{Memory: 400 << 10}), model{}

@@ -28,6 +28,7 @@ func (c *tryCounter) Err() error {
 }
 
 func TestASeriesIsTriedOnlyOnTheDeletionsThatNameIt(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const count, deletions = 3000, 250
 	s, m := newStore(t, Options{}), model{}

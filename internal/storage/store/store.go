@@ -1,15 +1,3 @@
-// Package store keeps one replica's samples on disk, as the state machine of its shard's log.
-//
-// The leader Judges a batch to make a command, the log orders the commands, and every replica Applies
-// them. Equal commands in equal order give equal contents, series numbers and Results, whatever a
-// replica's memory, timing and files. The store has no log of its own: after a crash it opens at
-// its Durable index, and the replica applies the rest again.
-//
-// A key is written once, into the table of series, and a number stands for it everywhere else.
-// Samples go into a memtable, which is sealed into immutable segments that are merged in the
-// background. docs/storage.md describes the whole, and the formats.
-//
-// An idle store has no goroutine and no timer.
 package store
 
 import (
@@ -150,7 +138,7 @@ func Open(dir string, id version.Identity, opts Options) (*Store, error) {
 	subjects := excerpt.LoadSubjects(s.opts.DailyJobs, s.opts.Log)
 	s.versions.Publish(func(v *version.View) { v.Subjects = subjects })
 	s.jobs = compact.New(s.versions, compact.Host{
-		Applied: s.Applied, IsScanned: s.scanner.IsBusy, HasSpareMemory: s.memory.isSpare, OnDurable: opts.OnDurable, Tick: s.tick,
+		Applied: s.Applied, IsScanned: s.scanner.IsBusy, HasSpareMemory: s.memory.isSpare, OnDurable: s.afterSeal, Tick: s.tick,
 		IndexSealed: func(f *version.Frozen, rest func() error) error {
 			return s.sealed.cover(f, s.versions.Budget.Newest(), rest)
 		},

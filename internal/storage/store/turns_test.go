@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
@@ -28,6 +29,7 @@ func (d *sluggishDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.
 }
 
 func TestEditsThatOutrunTheirPurgesStarveNoOtherJob(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const edited, inParts, long = epoch, epoch + 20*day, epoch + 40*day

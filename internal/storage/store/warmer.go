@@ -29,7 +29,7 @@ var errDroppedMeanwhile = errors.New("series have been dropped meanwhile")
 // A warmer fills the cache of numbers from the tables. A write that has to seek a series there takes a hundred
 // times as long for it, and after a start or an election every series is sought within a minute.
 //
-// It runs when the store opens, and again when new series have pushed many others out. A leader would
+// It runs when the store opens, after the cache was off, and when new series have pushed many others out. A leader would
 // get those back with their next samples, but a follower looks nothing up.
 type warmer struct {
 	store  *Store
@@ -51,7 +51,7 @@ func (w *warmer) start(s *Store) {
 	}
 }
 
-// wait is for after the store's life has ended.
+// wait is for after the store's life has ended, and its jobs too.
 func (w *warmer) wait() {
 	w.mu.Lock()
 	w.began = time.Now() // so no further load is due
@@ -59,10 +59,13 @@ func (w *warmer) wait() {
 	w.loading.Wait()
 }
 
-func (w *warmer) warmIfDue() {
+func (w *warmer) warmIfDue() { w.warmAfter(warmEvery) }
+
+// warmAfter begins a load, unless the last one began less than pause ago, or the store is not to be kept warm.
+func (w *warmer) warmAfter(pause time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if time.Since(w.began) < warmEvery {
+	if w.store == nil || time.Since(w.began) < pause {
 		return
 	}
 	w.began = time.Now()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -56,6 +57,7 @@ func TestAWarmStoreKnowsEverySeriesButTheDropped(t *testing.T) {
 
 // Old series may live on while later ones come and go, so only their samples tell which are active.
 func TestAStoreWithMoreSeriesThanItsCacheKeepsTheActiveOnesWarm(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const memory, active = 2 << 20, 2000

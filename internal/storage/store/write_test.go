@@ -127,6 +127,7 @@ func TestAnItemNeverOvertakesADeferredOne(t *testing.T) {
 }
 
 func TestLiveWritesReadNoSegment(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const count = 6000
 	metered, m := &meteredDisk{FS: vfs.NewMem(), suffix: version.SegmentSuffix}, model{}
@@ -210,6 +211,7 @@ func TestABackfillOfDaysInRandomOrderReadsLittle(t *testing.T) {
 }
 
 func TestARepeatOfASealedSampleTakesOneReadAndNoRoom(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const count = 6000
 	for name, hindrance := range map[string]string{"plain": "", "beside a tombstone": "absent"} {

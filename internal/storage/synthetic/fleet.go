@@ -3,6 +3,11 @@
 // A Fleet defines them: each series and each sample is a function of the seed,
 // the series' number and the time. A Generator serves one replica's share of a
 // Fleet. Nothing is stored, so every scan computes every sample that it covers.
+//
+// So the same settings give the same result on every run and any cluster, and package reference can compute an export's
+// checksum without one:
+//
+//	source := synthetic.New(cfg, shards, shard, replica).Scan(scan, filter)
 package synthetic
 
 import (

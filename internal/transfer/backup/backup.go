@@ -3,6 +3,15 @@
 // A run takes the next number in the catalog's head, which ends any run before it. It compares the cluster's tallies with
 // the last backup, and has each shard's day that differs written, whole or as a patch. One conditional write of the head then
 // publishes it. Nothing that an earlier backup names is ever changed.
+//
+// For example, after one late sample for 3 January, the next [Job.Run] writes a patch with that series' day, the files
+// of the new day, and a manifest that shares everything else.
+//
+// # Removing old backups
+//
+// Before a backup is removed, the files that take the place of its own are read back. If one is damaged, the old backup
+// stays. While a kept backup's manifest or list cannot be read, all files that it may need stay too. If the cluster
+// cannot read a day from its archive, the backup keeps that day as it was, and the run fails with its name.
 package backup
 
 import (
@@ -55,7 +64,7 @@ type Report struct {
 // A backupRun is a Job under way.
 type backupRun struct {
 	Job
-	claim   *claim
+	claim   *catalogClaim
 	cluster *cluster
 	archive archive
 	// began is the cluster's lineage before anything else was read.

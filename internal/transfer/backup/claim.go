@@ -11,16 +11,16 @@ import (
 	"kestrelgrid.example/sluice/internal/transfer/repository"
 )
 
-// A claim is a run's right to change the head. There is no lease: the newest run
+// A catalogClaim is a run's right to change the head. There is no lease: the newest run
 // always takes it, since it cannot tell a dead owner from a slow one.
-type claim struct {
+type catalogClaim struct {
 	on  *repository.Repository
 	run int
 	id  string
 }
 
 // newClaim takes the next number, unless admit objects to the head.
-func newClaim(ctx context.Context, on *repository.Repository, admit func(*catalog.Head) error) (*claim, error) {
+func newClaim(ctx context.Context, on *repository.Repository, admit func(*catalog.Head) error) (*catalogClaim, error) {
 	id := rand.Text()
 	head, err := on.UpdateAsStored(ctx, func(head *catalog.Head) error {
 		if head.Run == 0 {
@@ -42,7 +42,7 @@ func newClaim(ctx context.Context, on *repository.Repository, admit func(*catalo
 	if err != nil {
 		return nil, err
 	}
-	return &claim{on, head.Run, id}, on.CheckConditions(ctx, head)
+	return &catalogClaim{on, head.Run, id}, on.CheckConditions(ctx, head)
 }
 
 // checkUnused refuses a place that has files but no head. If the head was lost, --keep would remove all those files.
@@ -60,12 +60,12 @@ func checkUnused(ctx context.Context, place *repository.Repository) error {
 }
 
 // update changes the head if the run still has the claim. change may be called twice.
-func (c *claim) update(ctx context.Context, change func(*catalog.Head)) (catalog.Head, error) {
+func (c *catalogClaim) update(ctx context.Context, change func(*catalog.Head)) (catalog.Head, error) {
 	return c.tryUpdate(ctx, func(head *catalog.Head) error { change(head); return nil })
 }
 
 // updateHolds is update for a change of holders or gaps. One record of them all then takes the place of the earlier ones.
-func (c *claim) updateHolds(ctx context.Context, change func(*catalog.Head)) (catalog.Head, error) {
+func (c *catalogClaim) updateHolds(ctx context.Context, change func(*catalog.Head)) (catalog.Head, error) {
 	var earlier []string
 	head, err := c.tryUpdate(ctx, func(head *catalog.Head) error {
 		if err := c.on.RecallHolds(ctx, head); err != nil {
@@ -82,7 +82,7 @@ func (c *claim) updateHolds(ctx context.Context, change func(*catalog.Head)) (ca
 	return head, nil
 }
 
-func (c *claim) tryUpdate(ctx context.Context, change func(*catalog.Head) error) (catalog.Head, error) {
+func (c *catalogClaim) tryUpdate(ctx context.Context, change func(*catalog.Head) error) (catalog.Head, error) {
 	return c.on.UpdateAsStored(ctx, func(head *catalog.Head) error {
 		if head.RunID != c.id {
 			return fault.New(fault.Cancelled, "a newer backup has begun in %v, and this one gives way", c.on)

@@ -22,7 +22,7 @@ const (
 
 // A draft is a run's work so far. The next run trusts a saved one no more than a backup: it compares their tallies.
 type draft struct {
-	claim   *claim
+	claim   *catalogClaim
 	written atomic.Int64
 
 	mu sync.Mutex
@@ -36,7 +36,7 @@ type draft struct {
 	scraps  []string
 }
 
-func newDraft(c *claim, earlier catalog.Manifest) *draft {
+func newDraft(c *catalogClaim, earlier catalog.Manifest) *draft {
 	d := &draft{claim: c, days: make(map[int64]catalog.Day), open: make(map[int64]catalog.List)}
 	for _, day := range earlier.Days {
 		d.days[day.Start] = day
@@ -128,7 +128,7 @@ func (d *draft) dropScraps(ctx context.Context) {
 }
 
 // addList writes a list, and returns its entry for a manifest. The entry is zero if the list has no samples.
-func addList(ctx context.Context, c *claim, list catalog.List) (catalog.Day, error) {
+func addList(ctx context.Context, c *catalogClaim, list catalog.List) (catalog.Day, error) {
 	day := list.Day(catalog.NewListName(list.Start, c.run))
 	if day.Samples == 0 {
 		return catalog.Day{}, nil

@@ -19,7 +19,7 @@ type history struct {
 	*testing.T
 	dir   string
 	to    *repository.Repository
-	claim *claim
+	claim *catalogClaim
 	now   int64
 }
 
@@ -87,7 +87,7 @@ func (h *history) supersedeAs(run int) []string {
 	first, putBack := h.backUp(), h.copyHead()
 	second, third := h.backUp(), h.backUp()
 	putBack()
-	h.claim = &claim{on: h.to, run: run, id: "old"}
+	h.claim = &catalogClaim{on: h.to, run: run, id: "old"}
 	text, err := catalog.Encode(catalog.Head{Cluster: "cluster", Run: run, RunID: "old", Backups: h.head().Backups[:1]})
 	must(h.T, err)
 	must(h.T, os.WriteFile(filepath.Join(h.dir, catalog.HeadName), text, 0o600))

@@ -22,7 +22,7 @@ func must(t *testing.T, err error) {
 }
 
 // addBackup publishes one with a single day file, whose name it returns.
-func addBackup(t *testing.T, to *repository.Repository, finished time.Time) (*claim, string) {
+func addBackup(t *testing.T, to *repository.Repository, finished time.Time) (*catalogClaim, string) {
 	c, err := newClaim(t.Context(), to, func(*catalog.Head) error { return nil })
 	must(t, err)
 	part, manifest := partOf(0, 1, 0, "a", 0), catalog.NewManifestName(c.run)

@@ -1,5 +1,10 @@
 // Package daytask does the tasks of backups and restores, each of which is about one shard's day.
 // A worker runs it for a bucket, and the client for a folder.
+//
+// A [Job] holds no more memory than it says beforehand, so a worker can reserve that first:
+//
+//	bytes := job.Bytes()
+//	outcome, err := job.Do(ctx)
 package daytask
 
 import (

@@ -31,20 +31,20 @@ type dispatcher struct {
 	events chan func() error
 
 	schedule *schedule
-	cancels  map[*attempt]context.CancelFunc
+	cancels  map[*taskAttempt]context.CancelFunc
 	router   *fetch.Router
 	noticed  time.Time
 }
 
 func newDispatcher(client *fetch.Client, s *schedule, notify func(string)) dispatcher {
 	return dispatcher{
-		notify: notify, events: make(chan func() error), schedule: s, cancels: make(map[*attempt]context.CancelFunc), router: client.NewRouter(),
+		notify: notify, events: make(chan func() error), schedule: s, cancels: make(map[*taskAttempt]context.CancelFunc), router: client.NewRouter(),
 	}
 }
 
 // loop starts attempts until isDone. prepare returns the function that makes one.
 func (d *dispatcher) loop(
-	ctx context.Context, helpers *sync.WaitGroup, prepare func(context.Context, *attempt) func(), isDone func() bool, tick func(),
+	ctx context.Context, helpers *sync.WaitGroup, prepare func(context.Context, *taskAttempt) func(), isDone func() bool, tick func(),
 ) error {
 	ticker := time.NewTicker(driverTick)
 	defer ticker.Stop()
@@ -78,7 +78,7 @@ func (d *dispatcher) send(ctx context.Context, event func() error) (isSent bool)
 
 // A call is what an attempt's goroutine needs to have its worker do a task.
 type call struct {
-	attempt *attempt
+	attempt *taskAttempt
 	route   fetch.Route
 	task    task.Task
 	query   fetch.Query
@@ -163,7 +163,7 @@ func (d *dispatcher) notifyRetry(work call, cause string) {
 }
 
 // release stops attempts. Their uploads are left to the Output.
-func (d *dispatcher) release(attempts ...*attempt) {
+func (d *dispatcher) release(attempts ...*taskAttempt) {
 	for _, a := range attempts {
 		d.cancels[a]()
 		delete(d.cancels, a)

@@ -75,7 +75,7 @@ type assignment struct {
 }
 
 // prepare returns the function that makes the attempt.
-func (d *driver) prepare(ctx context.Context, a *attempt) func() {
+func (d *driver) prepare(ctx context.Context, a *taskAttempt) func() {
 	index := a.lane.index
 	for _, shard := range d.Query.Unchecked {
 		state := &d.ranges[index].State

@@ -1,5 +1,3 @@
-// Package driver has a cluster's query servers write an export to a bucket. It cuts the keys into ranges,
-// sends each to a worker as a task, and signs the parts that the worker uploads. No sample passes through it.
 package driver
 
 import (

@@ -143,7 +143,7 @@ type dayAttempt struct {
 	err     error
 }
 
-func (p *Pool) prepare(ctx context.Context, a *attempt) func() {
+func (p *Pool) prepare(ctx context.Context, a *taskAttempt) func() {
 	o := p.orders[a.lane]
 	day := o.Day
 	if day.Action.Saves() {

@@ -130,7 +130,7 @@ credential_process = echo '{"Version":1,"AccessKeyId":"a","SecretAccessKey":"b",
 	lose()
 	check := &order{Order: Order{Day: task.Day{Action: task.Check, Part: catalog.Part{Files: []catalog.File{{Name: "a.day"}}}}}}
 	for range 64 { // since a select picks at random
-		loser := &dayAttempt{order: check, pool: p, call: call{attempt: new(attempt), route: p.router.To(task.Worker{Name: "sound"}), task: task.Task{Day: new(check.Day)}}}
+		loser := &dayAttempt{order: check, pool: p, call: call{attempt: new(taskAttempt), route: p.router.To(task.Worker{Name: "sound"}), task: task.Task{Day: new(check.Day)}}}
 		loser.run(lost)
 		if !p.send(p.ctx, func() error { return nil }) {
 			t.Fatalf("the job has ended: %v", context.Cause(p.ctx))

@@ -32,9 +32,9 @@ type mark struct {
 }
 
 // work is in the units of result.ByWork. Samples alone go four times as fast for one metric as for another.
-func (a *attempt) work() int64 { return a.written.Samples/2 + a.written.Bytes }
+func (a *taskAttempt) work() int64 { return a.written.Samples/2 + a.written.Bytes }
 
-func (a *attempt) noteProgress(written task.Written, now time.Time) {
+func (a *taskAttempt) noteProgress(written task.Written, now time.Time) {
 	if written.Samples > a.written.Samples {
 		a.written = written
 	}
@@ -47,14 +47,14 @@ func (a *attempt) noteProgress(written task.Written, now time.Time) {
 	}
 }
 
-func (a *attempt) rateSince(m mark, now time.Time) float64 {
+func (a *taskAttempt) rateSince(m mark, now time.Time) float64 {
 	return float64(a.work()-m.work) / max(now.Sub(m.at), time.Millisecond).Seconds()
 }
 
-func (a *attempt) rate(now time.Time) float64 { return a.rateSince(mark{at: a.began}, now) }
+func (a *taskAttempt) rate(now time.Time) float64 { return a.rateSince(mark{at: a.began}, now) }
 
 // pace is the present rate. The mean would long hide that a worker has slowed down.
-func (a *attempt) pace(now time.Time) float64 {
+func (a *taskAttempt) pace(now time.Time) float64 {
 	if len(a.marks) == 0 || now.Sub(a.marks[0].at) < paceWindow {
 		return a.rateSince(mark{at: a.began.Add(a.start)}, now)
 	}
@@ -67,7 +67,7 @@ type winHistory struct {
 	rates             []float64
 }
 
-func (h *winHistory) add(a *attempt, now time.Time) {
+func (h *winHistory) add(a *taskAttempt, now time.Time) {
 	if a.written.Samples == 0 {
 		return
 	}
@@ -82,7 +82,7 @@ func remember[T any](values []T, latest T) []T {
 func median[T cmp.Ordered](values []T) T { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
 // canJudge reports whether a has run for long enough to count as slow.
-func (h *winHistory) canJudge(a *attempt, now time.Time) bool {
+func (h *winHistory) canJudge(a *taskAttempt, now time.Time) bool {
 	age := now.Sub(a.began)
 	if age < max(median(h.durations)/2, raceAfter) {
 		return false

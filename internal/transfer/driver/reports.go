@@ -25,12 +25,12 @@ func (r report) isGap() bool { return r.code == "" }
 
 // A testimony is who has made a report.
 type testimony struct {
-	first     *attempt
+	first     *taskAttempt
 	confirmed time.Time // zero until it is
 }
 
 // believes records reports that a has made, and tells whether all of them count.
-func (s *schedule) believes(a *attempt, now time.Time, reports ...report) bool {
+func (s *schedule) believes(a *taskAttempt, now time.Time, reports ...report) bool {
 	all := true
 	for _, r := range reports {
 		t := s.reports[r]
@@ -103,7 +103,7 @@ func (s *schedule) givenUp() (shards []int) {
 //
 // A request has one wait for all shards. So a short one, which was meant for those that
 // are given up, says nothing of any other: the lane is attempted again with the whole wait.
-func (s *schedule) acceptsGaps(a *attempt, shards []int, now time.Time) bool {
+func (s *schedule) acceptsGaps(a *taskAttempt, shards []int, now time.Time) bool {
 	var gaps []report
 	for _, shard := range shards {
 		if a.givenUp != nil && !slices.Contains(a.givenUp, shard) {
@@ -124,7 +124,7 @@ func (s *schedule) acceptsGaps(a *attempt, shards []int, now time.Time) bool {
 }
 
 // refute forgets the reports that a has disproved by winning without the shards that its range misses.
-func (s *schedule) refute(a *attempt, missing []int) {
+func (s *schedule) refute(a *taskAttempt, missing []int) {
 	maps.DeleteFunc(s.reports, func(r report, t *testimony) bool {
 		if r.isGap() && slices.Contains(missing, r.shard) {
 			return false

@@ -47,7 +47,7 @@ type schedule struct {
 	patience time.Duration
 	workers  []*workerState
 	lanes    []*laneSchedule // that are not done
-	running  []*attempt
+	running  []*taskAttempt
 	reports  map[report]*testimony
 	// heard is the last sign of life in an attempt that then failed.
 	heard    time.Time
@@ -85,8 +85,8 @@ type laneSchedule struct {
 	patient bool
 }
 
-// An attempt is one worker's try at a lane's next file.
-type attempt struct {
+// A taskAttempt is one worker's try at a lane's next file.
+type taskAttempt struct {
 	lane         *laneSchedule
 	worker       *workerState
 	began, heard time.Time
@@ -97,16 +97,16 @@ type attempt struct {
 	marks []mark
 	// ending says that it has received nearly all of its range. It is relieved once its place has gone to a successor.
 	ending, relieved bool
-	predecessor      *attempt
+	predecessor      *taskAttempt
 	// givenUp, if not nil, lists the shards for whose sake its wait is short.
 	givenUp []int
 	watched bool // as in task.Task
 }
 
-func (s *schedule) isSilent(a *attempt, now time.Time) bool { return now.Sub(a.heard) >= s.silence }
+func (s *schedule) isSilent(a *taskAttempt, now time.Time) bool { return now.Sub(a.heard) >= s.silence }
 
 // hear takes the answer to a poll. An answer after a silence shows that live workers are that slow, as on busy cores.
-func (s *schedule) hear(a *attempt, status task.Status, now time.Time) {
+func (s *schedule) hear(a *taskAttempt, status task.Status, now time.Time) {
 	if s.isSilent(a, now) {
 		s.silence = min(2*now.Sub(a.heard), longestSilence)
 	}
@@ -159,7 +159,7 @@ func (s *schedule) add() *laneSchedule {
 func (s *schedule) done() bool { return len(s.lanes) == 0 }
 
 // next returns an attempt to start now, or nil.
-func (s *schedule) next(now time.Time) *attempt {
+func (s *schedule) next(now time.Time) *taskAttempt {
 	answering, counted, lost := 0, 0, s.lostSites(now)
 	for _, a := range s.running {
 		if a.relieved || lost[a.worker.Site] && s.isSilent(a, now) {
@@ -178,14 +178,14 @@ func (s *schedule) next(now time.Time) *attempt {
 
 // relieve starts the successor of an attempt that is ending. The one needs little but cores now, and the other little but
 // the link until it has heard every shard. A task takes most of a server's memory, so this needs a second on that machine.
-func (s *schedule) relieve(now time.Time) *attempt {
+func (s *schedule) relieve(now time.Time) *taskAttempt {
 	for _, a := range s.running {
 		if !s.overlaps || !a.ending || a.relieved || s.isSilent(a, now) || s.isRunning(a.predecessor) {
 			continue
 		}
 		successor := s.assign(now, func(w *workerState) bool {
 			return w.Machine == a.worker.Machine && w.Cores >= a.worker.Cores &&
-				!slices.ContainsFunc(s.running, func(other *attempt) bool { return other.worker == w })
+				!slices.ContainsFunc(s.running, func(other *taskAttempt) bool { return other.worker == w })
 		})
 		if successor != nil {
 			a.relieved, a.predecessor, successor.predecessor = true, nil, a
@@ -196,7 +196,7 @@ func (s *schedule) relieve(now time.Time) *attempt {
 }
 
 // assign starts the most urgent lane on the best worker that suits, if there are both.
-func (s *schedule) assign(now time.Time, suits func(*workerState) bool) *attempt {
+func (s *schedule) assign(now time.Time, suits func(*workerState) bool) *taskAttempt {
 	lanes := s.unattended(now)
 	if slow := s.slowest(len(lanes) > 0, now); slow != nil {
 		lanes = slices.Insert(lanes, 0, slow)
@@ -212,8 +212,8 @@ func (s *schedule) assign(now time.Time, suits func(*workerState) bool) *attempt
 	return nil
 }
 
-func (s *schedule) start(lane *laneSchedule, worker *workerState, now time.Time) *attempt {
-	a := &attempt{lane: lane, worker: worker, began: now, heard: now, watched: !s.lostWork.Load()}
+func (s *schedule) start(lane *laneSchedule, worker *workerState, now time.Time) *taskAttempt {
+	a := &taskAttempt{lane: lane, worker: worker, began: now, heard: now, watched: !s.lostWork.Load()}
 	if !lane.patient {
 		a.givenUp = s.givenUp()
 	}
@@ -235,8 +235,8 @@ func (s *schedule) unattended(now time.Time) (lanes []*laneSchedule) {
 	return lanes
 }
 
-func (s *schedule) attemptsAt(lane *laneSchedule) []*attempt {
-	return slices.DeleteFunc(slices.Clone(s.running), func(a *attempt) bool { return a.lane != lane })
+func (s *schedule) attemptsAt(lane *laneSchedule) []*taskAttempt {
+	return slices.DeleteFunc(slices.Clone(s.running), func(a *taskAttempt) bool { return a.lane != lane })
 }
 
 // pick returns a free worker on the least busy machine, and there one with the cores and the memory to spare.
@@ -273,24 +273,24 @@ func (s *schedule) pick(lane *laneSchedule, now time.Time, suits func(*workerSta
 
 // isLost reports whether a worker seems dead or frozen. One that is slow, or has no memory to spare, is worth waiting for.
 func (s *schedule) isLost(w *workerState, now time.Time) bool {
-	return now.Sub(w.lost) < suspectFor || slices.ContainsFunc(s.running, func(a *attempt) bool { return a.worker == w && s.isSilent(a, now) })
+	return now.Sub(w.lost) < suspectFor || slices.ContainsFunc(s.running, func(a *taskAttempt) bool { return a.worker == w && s.isSilent(a, now) })
 }
 
 // isRunning is false for an attempt that has lost.
-func (s *schedule) isRunning(a *attempt) bool { return slices.Contains(s.running, a) }
+func (s *schedule) isRunning(a *taskAttempt) bool { return slices.Contains(s.running, a) }
 
 // excuse ends an attempt whose failure is not its worker's.
-func (s *schedule) excuse(a *attempt) {
+func (s *schedule) excuse(a *taskAttempt) {
 	s.drop(a)
 	a.worker.retired = false
 }
 
-func (s *schedule) drop(a *attempt) {
-	s.running = slices.DeleteFunc(s.running, func(other *attempt) bool { return other == a })
+func (s *schedule) drop(a *taskAttempt) {
+	s.running = slices.DeleteFunc(s.running, func(other *taskAttempt) bool { return other == a })
 }
 
 // won ends a and its rivals, which it returns. The lane now misses the given shards, and may need no further file.
-func (s *schedule) won(a *attempt, missing []int, laneDone bool, now time.Time) (losers []*attempt) {
+func (s *schedule) won(a *taskAttempt, missing []int, laneDone bool, now time.Time) (losers []*taskAttempt) {
 	s.drop(a)
 	s.refute(a, missing)
 	losers = s.attemptsAt(a.lane)
@@ -313,7 +313,7 @@ func (s *schedule) won(a *attempt, missing []int, laneDone bool, now time.Time) 
 }
 
 // failed ends a, and returns the job's error if that cannot go on.
-func (s *schedule) failed(a *attempt, err error, now time.Time) error {
+func (s *schedule) failed(a *taskAttempt, err error, now time.Time) error {
 	s.drop(a)
 	failure, w, patience := fault.From(err), a.worker, s.patience
 	if failure.Reason == fault.TooSmall && s.tasksOn(w) == 0 { // whose messages could be the cause
@@ -377,7 +377,7 @@ func (s *schedule) limitToRunning(w *workerState) {
 }
 
 func (s *schedule) tasksOn(w *workerState) int {
-	return len(slices.DeleteFunc(slices.Clone(s.running), func(a *attempt) bool { return a.worker != w }))
+	return len(slices.DeleteFunc(slices.Clone(s.running), func(a *taskAttempt) bool { return a.worker != w }))
 }
 
 // recall asks the retired workers again, with a patience that begins at the last sign of life: while one
@@ -394,7 +394,7 @@ func (s *schedule) recall() bool {
 }
 
 // restWorker keeps the worker of a failed attempt from the next. One that was silent would hold that up too.
-func (s *schedule) restWorker(a *attempt, now time.Time) {
+func (s *schedule) restWorker(a *taskAttempt, now time.Time) {
 	w := a.worker
 	w.rest = min(max(2*w.rest, firstRest), longestRest)
 	w.failed, w.restsUntil = now, now.Add(w.rest)

@@ -17,7 +17,7 @@ func playOutages(work time.Duration, down map[string][][2]int, code func(second 
 		workers = append(workers, task.Worker{Name: name, Machine: name, Cores: 1, MachineCores: 1})
 	}
 	s, began := newSchedule(workers, lanes(1, 1), 1, 30*time.Second), time.Unix(1, 0)
-	var a *attempt
+	var a *taskAttempt
 next:
 	for now := began; ; now = now.Add(100 * time.Millisecond) {
 		if a == nil {

@@ -64,7 +64,9 @@ func (s *schedule) lostSites(now time.Time) (lost map[string]bool) {
 				count++
 			}
 		}
-		answers := func(a *attempt) bool { return a.worker.Site == site && a.heard.After(a.began) && !s.isSilent(a, now) }
+		answers := func(a *taskAttempt) bool {
+			return a.worker.Site == site && a.heard.After(a.began) && !s.isSilent(a, now)
+		}
 		lost[site] = count >= 2 && 2*count > len(isLost) && !slices.ContainsFunc(s.running, answers)
 	}
 	return lost

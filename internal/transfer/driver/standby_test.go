@@ -17,13 +17,13 @@ func TestAStandbyGetsATaskOnlyWhileEveryWorkerIsLost(t *testing.T) {
 	if tasks := tasksFor(workers, task.Cores); tasks != 2 {
 		t.Errorf("the job has %d tasks at once", tasks)
 	}
-	type fate = func(*schedule, *attempt, time.Time)
+	type fate = func(*schedule, *taskAttempt, time.Time)
 	fail := func(code fault.Code) fate {
-		return func(s *schedule, a *attempt, now time.Time) { _ = s.failed(a, fault.New(code, "refused"), now) }
+		return func(s *schedule, a *taskAttempt, now time.Time) { _ = s.failed(a, fault.New(code, "refused"), now) }
 	}
 	var (
-		work   = func(s *schedule, a *attempt, now time.Time) { s.hear(a, task.Status{}, now) }
-		freeze = func(*schedule, *attempt, time.Time) {}
+		work   = func(s *schedule, a *taskAttempt, now time.Time) { s.hear(a, task.Status{}, now) }
+		freeze = func(*schedule, *taskAttempt, time.Time) {}
 		die    = fail(fault.Unavailable)
 		full   = fail(fault.MemoryBudget)
 	)
@@ -39,7 +39,7 @@ func TestAStandbyGetsATaskOnlyWhileEveryWorkerIsLost(t *testing.T) {
 	} {
 		now := time.Unix(1e9, 0)
 		s := newSchedule(workers, lanes(4, 3), 3, time.Minute)
-		attempts := []*attempt{s.next(now), s.next(now)}
+		attempts := []*taskAttempt{s.next(now), s.next(now)}
 		now = now.Add(silentAfter)
 		for i, a := range attempts {
 			tc.fates[i](s, a, now.Add(-time.Millisecond))

@@ -34,13 +34,13 @@ func playNight(seed uint64, start func(*rand.Rand) float64, speed pace) (overFlo
 	}
 	s, second := newSchedule(fleet(nightMachines, 4, 2, 4), lanes(len(work), nightMachines), nightMachines, time.Minute), 0.0
 	s.overlaps = true
-	starts, spent := make(map[*attempt]float64), 0.0
+	starts, spent := make(map[*taskAttempt]float64), 0.0
 	for ; !s.done(); second += tick {
 		now := time.Unix(1, int64(second*1e9))
 		for a := s.next(now); a != nil; a = s.next(now) {
 			s.hear(a, task.Status{}, now)
 		}
-		var working [nightMachines][]*attempt
+		var working [nightMachines][]*taskAttempt
 		for _, a := range s.running {
 			machine, _ := strconv.Atoi(a.worker.Machine)
 			if spent += tick; starts[a] == 0 {
@@ -57,7 +57,7 @@ func playNight(seed uint64, start func(*rand.Rand) float64, speed pace) (overFlo
 		}
 		for machine, attempts := range working {
 			left -= tick * speed(machine, second)
-			for _, a := range slices.DeleteFunc(attempts, func(a *attempt) bool { return !s.isRunning(a) }) {
+			for _, a := range slices.DeleteFunc(attempts, func(a *taskAttempt) bool { return !s.isRunning(a) }) {
 				written := task.Written{Samples: a.written.Samples + int64(samplesPerSecond*tick*speed(machine, second))/int64(len(attempts))}
 				rest := work[a.lane.index] - float64(written.Samples)/samplesPerSecond
 				s.hear(a, task.Status{Written: written, Ending: rest < startSeconds}, now)

@@ -1,5 +1,11 @@
 // Package encode verifies a result and turns it into blocks of a file, on many cores.
 // A client's lanes and a server's tasks both run its Pipeline.
+//
+// Each encoder takes the next batch, verifies and encodes it, and writes it when its turn has come. So whatever is
+// written is verified and in order, and memory grows only with the number of encoders.
+//
+//	err := pipeline.Run(ctx, encoders, stopFrames)
+//	isWhole := err == nil && pipeline.End() == io.EOF
 package encode
 
 import (

@@ -1,9 +1,3 @@
-// Package export runs `sluice export`: it fetches a result, verifies and encodes
-// it on all cores, and writes it so that it can be taken up again after a crash.
-//
-// A job is one or more lanes, each a range of keys that goes through a pipeline into
-// files of its own. A destination joins them in key order at the end, and publishes them.
-// The pipelines run in the client (lane.go) or, for a bucket, on query servers (incluster.go).
 package export
 
 import (

@@ -255,6 +255,7 @@ func TestResumeRefusesOtherEncodings(t *testing.T) {
 }
 
 func TestResumeStartsAgain(t *testing.T) {
+	long.Only(t)
 	damage := func(t *testing.T, path string) {
 		text, err := os.ReadFile(path)
 		if err != nil {

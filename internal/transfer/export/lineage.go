@@ -31,7 +31,7 @@ func (r *exportRun) noteLineage(ctx context.Context) result.Lineage {
 	c.Lineage, c.LineageUnknown = max(c.Lineage, lineage.Began), err != nil || lineage.Partial
 	c.History = c.history(lineage)
 	if err != nil {
-		r.Notify(fmt.Sprintf("warning: the cluster's lineage is unknown, so a restore will ask about samples that this export lacks: %v", err))
+		r.Notify(fmt.Sprintf("warning: the cluster cannot say when it last lost data, so a restore will ask about samples that this export lacks: %v", err))
 		lineage.Partial = true // even a 404 may come from a proxy, before a cluster that has lost writes
 	}
 	return lineage

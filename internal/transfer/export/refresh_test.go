@@ -36,6 +36,7 @@ func newAmong(now, before []table.File) int {
 }
 
 func TestARefreshWritesOnlyTheStaleFilesOfALane(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	data := pastData(1200)
 	job := refreshing(t, newJob(t, apitest.Serve(t, apitest.Options{}), "out.parquet"), data)

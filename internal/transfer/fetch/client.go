@@ -1,5 +1,12 @@
 // Package fetch is the client's side of the HTTP API. It finds a server that
 // answers, and turns any number of broken responses into one unbroken result.
+//
+// A [Stream]'s reader sees each record exactly once. For example, if a root dies in the midst of a series, the stream
+// asks the next server for the rest, after the last record that it has passed on.
+//
+// [Client.Do] repeats a request until some server accepts it, or fails it for good. A request that changes data goes
+// through [Client.Change], which withdraws an attempt that got no answer before it makes the next. So once Change has
+// succeeded, no earlier attempt can still take effect.
 package fetch
 
 import (

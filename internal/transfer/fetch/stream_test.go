@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
@@ -146,6 +147,7 @@ func TestAFrozenServerIsLeft(t *testing.T) {
 
 // The tree takes as long as it takes the client to hear ten heartbeats, before the first frame and after it.
 func TestAnIdleServerSendsHeartbeats(t *testing.T) {
+	long.Only(t)
 	data := apitest.Generate(100, 1440)
 	beats := make(chan struct{}, 1000)
 	server := apitest.Serve(t, apitest.Options{Data: data, OnFrame: func(_ context.Context, n int) error {

@@ -17,6 +17,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
 )
@@ -82,6 +83,7 @@ func exportInBubble(t *testing.T, data apitest.Data, wrap func(http.Handler) htt
 }
 
 func TestStripes(t *testing.T) {
+	long.Only(t)
 	data := apitest.Generate(7000, 1440)
 	isStripe := func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/stripe") }
 

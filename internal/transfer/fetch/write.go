@@ -19,7 +19,7 @@ func (c *Client) Write(ctx context.Context, body []byte) error {
 	return c.PostSamples(ctx, writeproto.Path, writeproto.V1, body)
 }
 
-// Replace is like Write, but the values replace saved ones. It needs the admin token.
+// Replace is like Write, but the values replace saved ones. It needs the admin token, or one that can correct.
 func (c *Client) Replace(ctx context.Context, body []byte) error {
 	return c.PostSamples(ctx, writeproto.ReplacePath, writeproto.V1, body)
 }

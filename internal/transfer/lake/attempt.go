@@ -15,8 +15,8 @@ import (
 	"kestrelgrid.example/sluice/internal/format/iceberg"
 )
 
-// An attempt is one try to make an export a table's night.
-type attempt struct {
+// A commitAttempt is one try to make an export a table's night.
+type commitAttempt struct {
 	*table
 	origin origin
 	night  Night
@@ -30,19 +30,19 @@ type attempt struct {
 	isUpgrade bool
 }
 
-func (t *table) newAttempt(base *version, night Night, from source) *attempt {
-	return &attempt{
+func (t *table) newAttempt(base *version, night Night, from source) *commitAttempt {
+	return &commitAttempt{
 		table: t, origin: origin{date: night.Date, base: base.number}, night: night, source: from, base: base,
 		prefix: fmt.Sprintf("%s-%d-%s", night.Date, base.number, newID()+nightColumnMark),
 	}
 }
 
-func (a *attempt) dataName(file int) string {
+func (a *commitAttempt) dataName(file int) string {
 	return fmt.Sprintf("%s/%s/%s-%05d.parquet", dataDir, a.night.Date, a.prefix, file)
 }
 
 // run also succeeds if another job has come between. The table then shows what is left to do.
-func (a *attempt) run(ctx context.Context) (err error) {
+func (a *commitAttempt) run(ctx context.Context) (err error) {
 	if err := a.checkTakes(a.base, a.night); err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 }
 
 // checkReplaces sets a.replaced, and fails if that is to stay.
-func (a *attempt) checkReplaces(ctx context.Context) error {
+func (a *commitAttempt) checkReplaces(ctx context.Context) error {
 	listed, isHeld := a.base.nights[a.night.Date]
 	if !isHeld {
 		return nil
@@ -93,7 +93,7 @@ func (a *attempt) checkReplaces(ctx context.Context) error {
 
 // begin leaves a mark, by which a later run finds the attempt's files if this one is killed.
 // With it, it makes sure that the store honours the conditions on which commits rest.
-func (a *attempt) begin(ctx context.Context) error {
+func (a *commitAttempt) begin(ctx context.Context) error {
 	mark := inMetadata(a.prefix + ".begun")
 	if err := putNew(ctx, a.at, mark, []byte(a.source.String())); err != nil {
 		return err
@@ -118,7 +118,7 @@ func putNew(ctx context.Context, at folder, name string, content []byte) error {
 	return err
 }
 
-func (a *attempt) commit(ctx context.Context, manifest iceberg.Manifest) error {
+func (a *commitAttempt) commit(ctx context.Context, manifest iceberg.Manifest) error {
 	date, err := iceberg.ParseDate(a.night.Date)
 	if err != nil {
 		return err
@@ -160,7 +160,7 @@ func (a *attempt) commit(ctx context.Context, manifest iceberg.Manifest) error {
 	return err
 }
 
-func (a *attempt) newSnapshot(current, next *version) iceberg.Snapshot {
+func (a *commitAttempt) newSnapshot(current, next *version) iceberg.Snapshot {
 	s := iceberg.Snapshot{
 		ID: 1 + rand.Int64N(math.MaxInt64), Sequence: next.number, Millis: a.now().UnixMilli(),
 		ManifestList: next.path(inMetadata(fmt.Sprintf("snap-%d-%s.avro", next.number, newID()))),
@@ -176,7 +176,7 @@ func (a *attempt) newSnapshot(current, next *version) iceberg.Snapshot {
 }
 
 // addSnapshot writes the list of next's nights, and makes s its current snapshot.
-func (a *attempt) addSnapshot(ctx context.Context, next *version, s iceberg.Snapshot) error {
+func (a *commitAttempt) addSnapshot(ctx context.Context, next *version, s iceberg.Snapshot) error {
 	var list []iceberg.Listed
 	if next.removal != nil {
 		list = append(list, *next.removal)

@@ -153,7 +153,7 @@ func (c *catalog) read(ctx context.Context, number int64) (*version, error) {
 	}
 	v := &version{number: number}
 	switch err := json.Unmarshal(text, &v.Metadata); {
-	case err != nil || v.Properties[versionProperty] != strconv.FormatInt(number, 10) || !v.IsOwn():
+	case err != nil || v.Properties[versionProperty] != v.stamp() || !v.IsOwn():
 		return nil, c.errForeign()
 	case !ospath.Same(v.Location, c.at.String()):
 		return nil, fault.New(fault.BadRequest,

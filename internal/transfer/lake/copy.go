@@ -25,13 +25,13 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A copier makes an attempt's data files of files that lack the NightColumn. Each is its original, followed by that column.
 type copier struct {
-	*attempt
+	*commitAttempt
 	from    folder
 	streams chan struct{}
 }
 
 // copyFiles returns a data file for each original. It takes those of held that are still there, and copies the others.
-func (a *attempt) copyFiles(
+func (a *commitAttempt) copyFiles(
 	ctx context.Context, from folder, originals []columns.File, held map[columns.File]iceberg.DataFile,
 ) ([]iceberg.DataFile, error) {
 	c, data := copier{a, from, make(chan struct{}, streamsAtOnce)}, make([]iceberg.DataFile, len(originals))

@@ -35,7 +35,7 @@ func isDamage(err error) bool {
 // encode returns v's file, with a checksum. That names its version, since a table of release cbf88cf3 may have carried it on to the next.
 func (v *version) encode(now time.Time) ([]byte, error) {
 	blank := v.checksumText(0)
-	v.Properties[checksumProperty] = blank
+	v.Properties[versionProperty], v.Properties[checksumProperty] = v.stamp(), blank
 	text, err := v.Encode(now)
 	return bytes.Replace(text, []byte(blank), []byte(v.checksumText(xxhash.Sum64(text))), 1), err
 }

@@ -3,6 +3,9 @@
 //
 // It needs nothing but the published export, and brings the rest up to that. So it does not matter who wrote the
 // night, or when, and whatever a run has left undone, the next one does.
+//
+//	err := l.Check(ctx, night) // before the export
+//	err = l.Update(ctx, night) // after it
 package lake
 
 import (

@@ -19,7 +19,7 @@ const removalsDir = metadataDir + "/.removed"
 var removalName = regexp.MustCompile(`^\d{4}-\d\d-\d\d-(\d+-\w+)-removed\.avro$`)
 
 // recordRemoval returns nil if there are no files.
-func (a *attempt) recordRemoval(
+func (a *commitAttempt) recordRemoval(
 	ctx context.Context, next *version, s iceberg.Snapshot, date iceberg.Date, files []iceberg.DataFile,
 ) (*iceberg.Listed, error) {
 	if len(files) == 0 {

@@ -22,7 +22,7 @@ type rows interface {
 	// times bounds the timestamps of an export's rows, if they have any.
 	times(*files.Manifest) *iceberg.TimeRange
 	// write makes the data files of an attempt.
-	write(ctx context.Context, a *attempt) ([]iceberg.DataFile, error)
+	write(ctx context.Context, a *commitAttempt) ([]iceberg.DataFile, error)
 }
 
 // fields returns the schema of data files with these columns. A column's id is its place, from 1.
@@ -49,7 +49,7 @@ func (r sampleRows) times(m *files.Manifest) *iceberg.TimeRange {
 }
 
 // write copies all files, or in a refresh those that the table's night does not have.
-func (sampleRows) write(ctx context.Context, a *attempt) ([]iceberg.DataFile, error) {
+func (sampleRows) write(ctx context.Context, a *commitAttempt) ([]iceberg.DataFile, error) {
 	if !a.source.Layout.Micros {
 		return nil, fault.New(fault.BadRequest, "another export, without --table, has replaced %v", a.source.folder)
 	}
@@ -73,7 +73,7 @@ func (seriesRows) columns(labels columns.Columns) []string { return parquet.Seri
 
 func (seriesRows) times(*files.Manifest) *iceberg.TimeRange { return nil }
 
-func (seriesRows) write(ctx context.Context, a *attempt) (data []iceberg.DataFile, _ error) {
+func (seriesRows) write(ctx context.Context, a *commitAttempt) (data []iceberg.DataFile, _ error) {
 	if a.source.Trailer.Series == 0 {
 		return nil, nil
 	}

@@ -94,7 +94,7 @@ func (t *table) update(ctx context.Context, night Night, from folder) error {
 	if err := t.upgradeNight(ctx, night); fault.Is(err, fault.Unavailable) {
 		return err
 	}
-	var last *attempt
+	var last *commitAttempt
 	var failure error
 	for range contests {
 		v, err := t.change(ctx, expire)

@@ -376,6 +376,7 @@ func (w *world) advance(job *simulatedJob, requests int) (ended bool) {
 }
 
 func TestALateTidyLeavesTheNextAttemptsFiles(t *testing.T) {
+	long.Only(t)
 	const date = "2027-01-03"
 	for steps, ended := 0, false; !ended; steps++ {
 		synctest.Test(t, func(t *testing.T) {

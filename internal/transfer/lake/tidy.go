@@ -11,7 +11,7 @@ import (
 )
 
 // tidyUp is tidy, but only warns of a failure, since the next run does the same.
-func (t *table) tidyUp(ctx context.Context, v *version, night Night, own *attempt) error {
+func (t *table) tidyUp(ctx context.Context, v *version, night Night, own *commitAttempt) error {
 	if err := t.tidy(ctx, v, own); err != nil {
 		night.Notify(fmt.Sprintf("warning: removing the old files of %v failed: %v", t.at, err))
 	}
@@ -22,7 +22,7 @@ func (t *table) tidyUp(ctx context.Context, v *version, night Night, own *attemp
 // attempts that were overtaken. v need not be the newest. own, if set, is the caller's attempt.
 //
 // A night's data files go before the manifests and marks that lead here, so a tidy that is cut short is done again.
-func (t *table) tidy(ctx context.Context, v *version, own *attempt) error {
+func (t *table) tidy(ctx context.Context, v *version, own *commitAttempt) error {
 	if t.tidied.Swap(v.number) == v.number && own == nil {
 		return nil
 	}

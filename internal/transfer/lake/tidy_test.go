@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 func TestTheNextNightRemovesTheFilesOfAnOvertakenAndKilledJob(t *testing.T) {
@@ -31,6 +33,7 @@ func TestTheNextNightRemovesTheFilesOfAnOvertakenAndKilledJob(t *testing.T) {
 }
 
 func TestTheNextNightLeavesTheFilesOfAJobThatCanStillCommit(t *testing.T) {
+	long.Only(t)
 	const date, next = "2027-01-02", "2027-01-03"
 	for steps, ended := 0, false; !ended; steps++ {
 		synctest.Test(t, func(t *testing.T) {

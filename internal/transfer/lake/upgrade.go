@@ -45,7 +45,7 @@ func (t *table) upgrade(ctx context.Context, night Night) error {
 }
 
 func (t *table) upgradeNight(ctx context.Context, night Night) error {
-	var last *attempt
+	var last *commitAttempt
 	var failure error
 	for range contests {
 		v, err := t.current(ctx)
@@ -70,7 +70,7 @@ func (t *table) upgradeNight(ctx context.Context, night Night) error {
 	return errRestless(t.at)
 }
 
-func (a *attempt) upgrade(ctx context.Context, held *heldNight) error {
+func (a *commitAttempt) upgrade(ctx context.Context, held *heldNight) error {
 	if err := a.begin(ctx); err != nil {
 		return err
 	}

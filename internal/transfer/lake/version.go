@@ -17,7 +17,7 @@ const DefaultKeep = 7 * 24 * time.Hour
 // The table's properties, and those of a snapshot's summary.
 const (
 	jobProperty = "sluice.export"
-	// versionProperty has the number of the version. Another program's commit would leave it as it was.
+	// versionProperty has the version's stamp. Another program's commit would leave it as it was.
 	versionProperty  = "sluice.metadata-version"
 	checksumProperty = "sluice.metadata-checksum"
 	keepProperty     = "history.expire.max-snapshot-age-ms"
@@ -37,6 +37,12 @@ type version struct {
 	nights map[string]iceberg.Listed
 	// removal is the current snapshot's, if it has one.
 	removal *iceberg.Listed
+}
+
+// stamp returns v's number, followed by its period if it has one. Release 94bc2de8 knows only days, and would add one
+// beside the month that has its rows. It takes a table with such a stamp for another program's, and leaves it alone.
+func (v *version) stamp() string {
+	return strings.TrimSpace(strconv.FormatInt(v.number, 10) + " " + v.Properties[periodProperty])
 }
 
 func (v *version) path(name string) string { return v.Location + "/" + name }
@@ -72,7 +78,6 @@ func (v *version) hasOvertaken(attempt origin) bool {
 func (v *version) next(now time.Time, keep *time.Duration) *version {
 	next := &version{v.number + 1, v.Metadata, maps.Clone(v.nights), v.removal}
 	next.Properties, next.Snapshots = maps.Clone(v.Properties), slices.Clone(v.Snapshots)
-	next.Properties[versionProperty] = strconv.FormatInt(next.number, 10)
 	if keep != nil {
 		next.Properties[keepProperty] = strconv.FormatInt(keep.Milliseconds(), 10)
 	}

@@ -1,5 +1,9 @@
 // Package repository is the place that holds a cluster's backups: a prefix in a bucket, or a folder.
 // It changes the catalog there, and gets tasks done on the day files.
+//
+// Only the catalog's head is ever replaced, and a backup counts once the head lists it. For example, if an operator
+// puts an older head back, [Repository.CatchUp] finds the later backups by their manifests, so that a restore does not
+// pass over them and --keep does not remove them.
 package repository
 
 import (

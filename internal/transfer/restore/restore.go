@@ -2,6 +2,8 @@
 //
 // Each shard's day in the backup is a task. Its samples go through the cluster's logs like any other write,
 // so the first value for a series and time stays, and doing a task twice does no harm.
+//
+//	report, err := job.Run(ctx) // the report counts what was restored, also after a failure
 package restore
 
 import (

@@ -1,4 +1,8 @@
 // Package upload sends samples to a cluster, for imports and restores, and says what became of them.
+//
+// A request is repeated for as long as the cluster asks for that, which is harmless:
+//
+//	answer, err := upload.Post(ctx, cluster, replace, request)
 package upload
 
 import (

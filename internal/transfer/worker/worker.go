@@ -1,5 +1,9 @@
 // Package worker does the tasks of in-cluster exports on a query server: it turns a range of keys
 // into one Parquet file, and uploads that with the URLs that the driver signs. It also does those of backups and restores.
+//
+// A [Worker] has no credentials, writes only below the topology's export_to, and keeps nothing after a task. For
+// example, [Worker.Run] encodes a part, and waits until a [Worker.Poll] brings its signature. If the polls stop, the
+// task ends.
 package worker
 
 import (

@@ -2,6 +2,9 @@
 //
 // Each node is a one-node "machine" on a loopback address of its own. In its topology file, every peer's address is a relay
 // in this process. So any direction between any two nodes can be cut, without privileges, and nodes still run under their caps.
+//
+// For example, the checker calls [Start], and then [Lab.Harm] for each round. Harm causes one fault at a time in each
+// shard, and returns only when all nodes are ready again.
 package lab
 
 import (

@@ -1,6 +1,9 @@
 // Package oracle computes what a PromQL query must give, from the manual's rules and with its own arithmetic.
 //
 // A write in doubt may or may not show, so a point can be unknown, and so is every point that depends on it.
+//
+// For example, if a write of one meter at 12:00 got no answer, [Evaluate] gives its feeder's sum at 12:00 as unknown,
+// and all other sums to the bit.
 package oracle
 
 import (

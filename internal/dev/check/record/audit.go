@@ -207,7 +207,7 @@ func (a *Audit) judgeSamples(c *coverage, shown []wire.Sample, from, until int64
 }
 
 // judgeValue returns the promise that a shown value breaks, if any.
-func (a *Audit) judgeValue(claims []claim, bits uint64) Promise {
+func (a *Audit) judgeValue(claims []sentValue, bits uint64) Promise {
 	broken := Genuine
 	for _, c := range claims {
 		switch {
@@ -248,7 +248,7 @@ func (a *Audit) judgeCoverage(gaps []wire.Gap) {
 		} else if a.query.Step != 0 {
 			broken = Resampled
 		}
-		var claims []claim
+		var claims []sentValue
 		c.series.mu.Lock()
 		if i, found := slices.BinarySearch(c.series.Times, c.firstMissed); found {
 			claims = slices.Clone(c.series.slot(i))

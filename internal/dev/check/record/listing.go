@@ -48,6 +48,6 @@ func (r *Record) JudgeValues(name string, q wire.Query, began Tick, label string
 func (s *Series) written(by Tick) (sent, answered bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.ContainsFunc(s.claims, func(c claim) bool { return c.sent != 0 }),
-		slices.ContainsFunc(s.claims, func(c claim) bool { return c.answered.before(by) })
+	return slices.ContainsFunc(s.claims, func(c sentValue) bool { return c.sent != 0 }),
+		slices.ContainsFunc(s.claims, func(c sentValue) bool { return c.answered.before(by) })
 }

@@ -4,6 +4,9 @@
 // A write is marked as sent before it leaves, and as answered after its answer has come; an export takes its tick before
 // it leaves. So a sample that was saved at a lower tick than an export's must be in it, and one that is not marked as
 // sent when it is read was invented. Neither conclusion depends on timing.
+//
+// For example, a write is answered at tick 40, and an export leaves at tick 41. If the export lacks the sample, the
+// [Tally] counts a violation. Had the write been answered at tick 42, either result would be right.
 package record
 
 import (
@@ -25,8 +28,8 @@ func (t *Tick) mark(now Tick) {
 	}
 }
 
-// A claim is one value for a series and time, with the first tick of each thing that happened to it.
-type claim struct {
+// A sentValue is one value for a series and time, with the first tick of each thing that happened to it.
+type sentValue struct {
 	bits uint64
 	// An answer says that the value is saved, or that a rival is, but not always which.
 	sent, answered, saved, refused Tick
@@ -41,13 +44,13 @@ type Series struct {
 	Rivals int
 
 	mu     sync.Mutex
-	claims []claim
+	claims []sentValue
 	shards map[int]int // by the count of shards, as a wire.Gap states it; learnt from exports of single shards
 }
 
 // NewSeries lays out a series. The rivals of a slot must differ.
 func NewSeries(labels wire.Labels, times []int64, rivals int, bits func(slot, rival int) uint64) *Series {
-	s := &Series{Labels: labels, Times: times, Rivals: rivals, claims: make([]claim, len(times)*rivals), shards: map[int]int{}}
+	s := &Series{Labels: labels, Times: times, Rivals: rivals, claims: make([]sentValue, len(times)*rivals), shards: map[int]int{}}
 	for i := range s.claims {
 		s.claims[i].bits = bits(i/rivals, i%rivals)
 	}
@@ -57,9 +60,9 @@ func NewSeries(labels wire.Labels, times []int64, rivals int, bits func(slot, ri
 // Given returns a series that the cluster has had from the start.
 func Given(given wire.Series) *Series {
 	s := &Series{Labels: given.Labels, Rivals: 1, shards: map[int]int{}}
-	s.Times, s.claims = make([]int64, len(given.Samples)), make([]claim, len(given.Samples))
+	s.Times, s.claims = make([]int64, len(given.Samples)), make([]sentValue, len(given.Samples))
 	for i, sample := range given.Samples {
-		s.Times[i], s.claims[i] = sample.Time, claim{bits: sample.Bits, sent: 1, answered: 1, saved: 1}
+		s.Times[i], s.claims[i] = sample.Time, sentValue{bits: sample.Bits, sent: 1, answered: 1, saved: 1}
 	}
 	return s
 }
@@ -71,7 +74,7 @@ func (s *Series) shardOf(count int) int {
 	return unknownShard
 }
 
-func (s *Series) slot(i int) []claim { return s.claims[i*s.Rivals : (i+1)*s.Rivals] }
+func (s *Series) slot(i int) []sentValue { return s.claims[i*s.Rivals : (i+1)*s.Rivals] }
 
 // slotFrom returns the first slot at or after a time.
 func (s *Series) slotFrom(time int64) int {

@@ -1,5 +1,8 @@
 // Package wire speaks Sluice's public formats. It is written from the manual, and shares no code with the
 // product, so that a mistake in one shows up against the other.
+//
+// It is strict wherever the manual is. For example, [ParseLine] refuses a line of ndjson that is not exact JSON, and a
+// [Digest] computes a trailer's checksum from the samples alone.
 package wire
 
 import (

@@ -1,6 +1,10 @@
 // Package wrongclock builds a sluice binary whose time of day can be set wrong for
 // one process. The shift is compiled into Go's time package from an overlay, so it
 // reaches every use of the clock, and the product needs no switch for it.
+//
+//	program, err := wrongclock.Build(ctx, dir)
+//	cmd := exec.Command(program, args...)
+//	cmd.Env = append(os.Environ(), wrongclock.Env(24*time.Hour))
 package wrongclock
 
 import (

@@ -104,12 +104,6 @@ func (r rig) run(program, config string) {
 	})
 }
 
-func need(t *testing.T, program string) {
-	if _, err := exec.LookPath(program); err != nil {
-		t.Skipf("%s is not on PATH; neither Debian nor conda-forge has it", program)
-	}
-}
-
 const meters = 200
 
 // throughFailures sends three rounds of readings: to a sound cluster, after a replica's death, and while there is no quorum.
@@ -146,7 +140,7 @@ func (r rig) throughFailures(name string, send func(round int, at time.Time) err
 }
 
 func TestTelegrafLosesNothing(t *testing.T) {
-	need(t, "telegraf")
+	e2e.Tool(t, "telegraf")
 	for name, output := range map[string]func(rig) string{
 		"the manual's output": func(r rig) string { return r.manual("toml") },
 		"ignoring text":       func(r rig) string { return strings.Replace(r.manual("toml"), r.URL, r.URL+"?ignore_text=true", 1) },
@@ -211,7 +205,7 @@ func TestOpenTelemetrysSDKLosesNothing(t *testing.T) {
 }
 
 func TestOpenTelemetrysCollectorLosesNothing(t *testing.T) {
-	need(t, "otelcol")
+	e2e.Tool(t, "otelcol")
 	for _, encoding := range []string{"proto", "json"} {
 		t.Run(encoding, func(t *testing.T) {
 			r, address := up(t), e2e.FreeAddress(t)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/sluice/client"
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
@@ -258,20 +259,93 @@ func TestComputedValuesOfTheLastReleaseStayOutToo(t *testing.T) {
 	}
 }
 
+// exportAsLastRelease returns the path of an export that has neither a mark nor a manifest.
+func exportAsLastRelease(t *testing.T, from *e2e.Cluster, flags string) string {
+	args := append([]string{"export", "--server", from.URL, "--format", "ndjson"}, strings.Fields(flags)...)
+	path := filepath.Join(t.TempDir(), "export.ndjson")
+	old := e2e.Finish(t, exec.CommandContext(t.Context(), e2e.Release(t, "94bc2de8"), args...)).Succeeded()
+	check(t, os.WriteFile(path, []byte(old.Stdout), 0o666))
+	return path
+}
+
+// quarterHours lacks the reading of 11:00.
+const quarterHours = "time,meter,kw|2027-01-03 10:00,m,1.5|2027-01-03 10:15,m,2.5|2027-01-03 10:30,m,3.5|2027-01-03 10:45,m,4.5|" +
+	"2027-01-03 11:15,m,5.5|2027-01-03 11:30,m,6.5"
+
 func TestFineStepsOfTheLastReleaseStayOutToo(t *testing.T) {
 	t.Parallel()
 	c := up(t, 1)
-	c.Sluice("import", sheet(t, "time,meter,kw|2027-01-03 10:00,m,1.5|2027-01-03 10:15,m,2.5")).Succeeded()
-	steps := e2e.Finish(t, exec.CommandContext(t.Context(), e2e.Release(t, "94bc2de8"), "export", "--server", c.URL,
-		"--match", "kw", "--step", "1m", "--lookback", "16m", "--day", "2027-01-03", "--format", "ndjson")).Succeeded()
-	path := filepath.Join(t.TempDir(), "steps.ndjson")
-	check(t, os.WriteFile(path, []byte(steps.Stdout), 0o666))
-	isSaved := c.Sluice("import", path).Status == 0
+	c.Sluice("import", sheet(t, quarterHours)).Succeeded()
+	var paths []string
+	for _, flags := range []string{
+		"--match kw --step 1m --lookback 16m", "--match kw --step 1s", "--match kw --step 100ms", "--query last_over_time(kw[1h]) --step 5m",
+	} {
+		paths = append(paths, exportAsLastRelease(t, c, flags+" --day 2027-01-03"))
+	}
+	requireRefused := func() {
+		for _, path := range paths {
+			c.Sluice("import", path).Exited(1, "only repeats", "--label derived=computed", "--as-raw", "\n0 samples saved")
+		}
+	}
+	requireRefused()
+	c.Sluice("delete", "--match", "kw", "--start", "2027-01-03T10:15:00Z", "--end", "2027-01-03T10:15:00Z", "--yes").Succeeded()
+	requireRefused()
+}
+
+func TestStepsOfTheLastReleaseFillNoGap(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	c.Sluice("import", sheet(t, quarterHours)).Succeeded()
+	isSaved := c.Sluice("import", exportAsLastRelease(t, c, "--match kw --step 15m --lookback 16m --day 2027-01-03")).Status == 0
 	knownbug.Expect(t, "pass for raw samples", func(t *testing.T) {
 		if isSaved {
 			t.Error("the steps pass for raw samples")
 		}
 	})
+}
+
+func TestASteadySeriesIsCopiedPieceByPieceWithoutAFlag(t *testing.T) {
+	t.Parallel()
+	c, other := up(t, 1), up(t, 1)
+	closed := client.Series{Labels: map[string]string{"__name__": "closed"}}
+	for minute := range int64(60) {
+		closed.Timestamps, closed.Values = append(closed.Timestamps, 1798970400000+minute*60_000), append(closed.Values, 1)
+	}
+	check(t, connect(t, c).Write(t.Context(), closed))
+	for _, span := range [][2]string{{"00", "09"}, {"10", "19"}, {"40", "59"}, {"25", "30"}, {"00", "59"}} {
+		piped := e2e.Command(t, "import", "--server", other.URL, "-")
+		piped.Stdin = strings.NewReader(c.Sluice("export", "--match", "closed",
+			"--start", "2027-01-03T10:"+span[0]+":00Z", "--end", "2027-01-03T10:"+span[1]+":00Z").Succeeded().Stdout)
+		e2e.Finish(t, piped).Succeeded()
+	}
+	trailer := func(c *e2e.Cluster) string {
+		return c.Sluice("export", "--match", "closed", "--all-time", "--format", "none").Succeeded().LastLine()
+	}
+	if got, want := trailer(other), trailer(c); got != want {
+		t.Errorf("the copy has %s, want %s", got, want)
+	}
+}
+
+func TestParquetOfTheLastReleaseNeedsNoManifestToStayOut(t *testing.T) {
+	t.Parallel()
+	c, other := up(t, 1), up(t, 1)
+	const first = "time,meter,kw|2027-01-03 10:07,m,1.5"
+	c.Sluice("import", sheet(t, first+"|2027-01-03 10:22,m,2.5")).Succeeded()
+	other.Sluice("import", sheet(t, first)).Succeeded()
+	export := func(flags ...string) string {
+		folder := filepath.Join(t.TempDir(), "out")
+		args := append([]string{"export", "--server", c.URL, "--match", "kw", "--day", "2027-01-03", "--out", folder}, flags...)
+		e2e.Finish(t, exec.CommandContext(t.Context(), e2e.Release(t, "94bc2de8"), args...)).Succeeded()
+		check(t, os.Remove(filepath.Join(folder, "_manifest.json")))
+		return folder
+	}
+	for _, folder := range []string{export("--step", "1h", "--agg", "sum"), export("--step", "1m")} {
+		c.Sluice("import", "--unchecked", folder).Exited(1, "--label derived=computed", "--as-raw", "\n0 samples saved")
+		c.Sluice("import", filepath.Join(folder, "part-00-00000.parquet")).Exited(1, "--as-raw", "\n0 samples saved")
+		c.Sluice("import", "--dry-run", "--unchecked", "--as-raw", folder).Succeeded()
+		c.Sluice("import", "--dry-run", "--unchecked", "--label", "derived=computed", folder).Succeeded()
+	}
+	other.Sluice("import", "--unchecked", export()).Succeeded()
 }
 
 func get(t *testing.T, url string) string {

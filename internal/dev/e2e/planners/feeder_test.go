@@ -32,7 +32,7 @@ func TestOneFeedersWeekReadsAThirtiethOfTheBytes(t *testing.T) {
 	e2e.Shell(t, dir, job, "SLUICE_SERVER="+c.URL).Succeeded()
 
 	var week int64
-	parts, err := filepath.Glob(filepath.Join(dir, "power/*/*.parquet"))
+	parts, err := filepath.Glob(filepath.Join(dir, "meters/*/*.parquet"))
 	check(t, err)
 	for _, part := range parts {
 		info, err := os.Stat(part)

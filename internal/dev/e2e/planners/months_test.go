@@ -1,6 +1,7 @@
 package planners_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -126,6 +127,7 @@ func TestAMisplacedMonthIsRefusedWithItsCause(t *testing.T) {
 		"--month 2024-13":                         "not last, this or a date such as 2027-01",
 		"--month 2024-03 --day 2024-03-01":        "give either",
 		"--month 2999-01":                         "--month this gives what there is so far",
+		"--month 2999-01 --step 1d --agg twa":     "begins in the future",
 		"--month 2024-03 --last 2 --out x/{year}": "{month} in --out",
 	} {
 		e2e.Run(t, append([]string{"export", "--server", "http://127.0.0.1:1", "--match", "kw"}, strings.Fields(flags)...)...).Exited(2, cause)
@@ -162,7 +164,74 @@ func TestTheMeanSoFarCountsNoTimeThatHasNotCome(t *testing.T) {
 			t.Errorf("%s has a day with only the last sample: %s", period, out)
 		}
 	}
-	c.Sluice("export", append(flags, "--all-time", "--format", "none")...).Exited(0, "time that has not come")
 	// However little of the year has passed, its table takes the year before.
 	c.Sluice("export", append(flags, "--year=this", "--last=2", "--table", table, "--out", table+"-{year}")...).Succeeded()
+}
+
+// A point was at 100 for ten days, and has been at 1,000 for a second. Its last sample could hold for a month.
+func TestATimeWeightedMeanEndsAtThePresent(t *testing.T) {
+	t.Parallel()
+	store, err := s3test.Start(e2e.Tool(t, s3test.MinIO))
+	check(t, err)
+	t.Cleanup(func() { check(t, store.Close()) })
+	c, now := up(t, 1, "--export-to", store.URL+"/lake/"), time.Now()
+	start, end := now.AddDate(0, 0, -10).UTC().Truncate(time.Second), now.AddDate(0, 0, 20).UTC()
+	times := []int64{start.UnixMilli(), now.Add(-time.Second).UnixMilli()}
+	check(t, connect(t, c).Write(t.Context(), client.Series{Labels: map[string]string{"__name__": "amps"}, Timestamps: times, Values: []float64{100, 1000}}))
+
+	// The mean grows with the time for which the last sample has held.
+	requireMeanSoFar := func(how string, ask func() float64) {
+		t.Helper()
+		meanAt := func(present time.Time) float64 {
+			return 100 + 900*float64(present.UnixMilli()+1-times[1])/float64(present.UnixMilli()+1-times[0])
+		}
+		least, got, most := meanAt(time.Now()), ask(), meanAt(time.Now())
+		if got < least-1e-9 || got > most+1e-9 {
+			t.Errorf("%s gives %v, want from %v to %v", how, got, least, most)
+		}
+	}
+	meanIn := func(ndjson string) float64 {
+		var line struct{ Values []float64 }
+		if check(t, json.NewDecoder(strings.NewReader(ndjson)).Decode(&line)); len(line.Values) != 1 {
+			t.Fatalf("there is not just one point in %s", ndjson)
+		}
+		return line.Values[0]
+	}
+	flags := []string{"--match", "amps", "--step", "31d", "--agg", "twa", "--lookback", "31d", "--start", start.Format(time.RFC3339), "--end", end.Format(time.RFC3339)}
+	requireMeanSoFar("the command", func() float64 { return meanIn(c.Sluice("export", flags...).Succeeded().Stdout) })
+	form := url.Values{
+		"match[]": {"amps"}, "start": {start.Format(time.RFC3339)}, "end": {end.Format(time.RFC3339)}, "step": {"31d"}, "agg": {"twa"}, "lookback_delta": {"31d"},
+	}
+	requireMeanSoFar("HTTP", func() float64 { return meanIn(get(t, c.URL+"/api/v1/export?"+form.Encode())) })
+	requireMeanSoFar("the Go client", func() (mean float64) {
+		query := client.Query{Match: []string{"amps"}, Start: start, Step: 31 * 24 * time.Hour, Agg: "twa", Lookback: 31 * 24 * time.Hour}
+		_, err := connect(t, c).Export(t.Context(), query, func(s client.Series) error { mean = s.Values[0]; return nil })
+		check(t, err)
+		return mean
+	})
+
+	// No sample changes, but the mean does.
+	run := func(args ...string) string {
+		command := e2e.Command(t, append(args, "--server", c.URL)...)
+		command.Env = s3test.Environment(store.URL)
+		return e2e.Finish(t, command).Succeeded().Stdout
+	}
+	for i, more := range [][]string{{"--out", filepath.Join(t.TempDir(), "means")}, {"--in-cluster", "--out", "s3://lake/means"}} {
+		for again := range 2 {
+			requireMeanSoFar(fmt.Sprint(more), func() float64 {
+				run(slices.Concat([]string{"export", "--resume", "--if-changed"}, flags, more)...)
+				label := fmt.Sprintf("copy%d%d", i, again)
+				run("import", "--label", "__name__="+label, more[len(more)-1])
+				return meanIn(run("export", "--match", label, "--all-time"))
+			})
+		}
+	}
+
+	var line struct{ Timestamps []int64 }
+	allTime := run("export", "--match", "amps", "--all-time", "--step", "1m", "--agg", "twa", "--lookback", "31d")
+	for text := range strings.Lines(allTime) {
+		if check(t, json.Unmarshal([]byte(text), &line)); slices.Max(line.Timestamps) > time.Now().UnixMilli() {
+			t.Fatal("all time has points in the future")
+		}
+	}
 }

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/dev/sink"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 )
@@ -132,6 +135,38 @@ func (c *oneCore) timer(request func(number int64) *http.Request) (measure func(
 	}
 }
 
+// crowdTimer is timer for many clients, which keep the core full. It returns the core's mean time for each request.
+func (c *oneCore) crowdTimer(request func(number int64) *http.Request) (measure func() float64) {
+	const clients, measured = 96, 2 * time.Second
+	client, now := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: clients}}, c.clock()
+	c.t.Cleanup(client.CloseIdleConnections)
+	return func() float64 {
+		var (
+			sent, answered atomic.Int64
+			running        sync.WaitGroup
+		)
+		began := now()
+		for range clients {
+			running.Go(func() {
+				for now()-began < measured {
+					response, err := client.Do(request(sent.Add(1)))
+					if err != nil {
+						c.t.Error(err)
+						return
+					}
+					if response.Body.Close(); response.StatusCode < http.StatusMultipleChoices {
+						answered.Add(1)
+					}
+				}
+			})
+		}
+		if running.Wait(); answered.Load() == 0 {
+			c.t.Fatal("no request was answered")
+		}
+		return (now() - began).Seconds() / float64(answered.Load())
+	}
+}
+
 // requireFirst measures from the moment at which an export begins to read.
 func (c *oneCore) requireFirst(measure func() float64, args []string) {
 	measure() // the nodes make their links
@@ -165,8 +200,8 @@ func readings(name string, time int64, count int) e2e.Samples {
 }
 
 // write sends the same samples again and again. They are saved once, and compared every time.
-func (c *oneCore) write() func(int64) *http.Request {
-	header, body := readings("volts", time.Now().UnixMilli(), 10000).RemoteWrite()
+func (c *oneCore) write(samples int) func(int64) *http.Request {
+	header, body := readings("volts", time.Now().UnixMilli(), samples).RemoteWrite()
 	return func(int64) *http.Request {
 		r, _ := http.NewRequest(http.MethodPost, c.URL+"/api/v1/write", bytes.NewReader(body)) // the URL is sound
 		r.Header = header.Clone()
@@ -175,36 +210,48 @@ func (c *oneCore) write() func(int64) *http.Request {
 }
 
 func TestWritesComeFirstFromAnExportsStart(t *testing.T) {
-	for _, name := range []string{"in the cluster", "through the root"} {
-		args := endlessExports()[name]
+	for name, args := range endlessExports() {
 		t.Run(name, func(t *testing.T) {
 			c := upOnOneCore(t)
-			c.requireFirst(c.timer(c.write()), args)
+			c.requireFirst(c.timer(c.write(10000)), args)
 		})
 	}
 }
 
-// Each worker keeps a share of 3.5%, and this is twice the workers that a whole machine gets.
-func TestWritesComeFirstBesideManyExportingServers(t *testing.T) {
-	c := upOnOneCore(t, "--workers", "4")
-	c.requireFirst(c.timer(c.write()), append(endlessExports()["in the cluster"], "--parallel", "4"))
+func TestACrowdOfWritersComesFirst(t *testing.T) {
+	for name, args := range endlessExports() {
+		t.Run(name, func(t *testing.T) {
+			c := upOnOneCore(t)
+			c.requireFirst(c.crowdTimer(c.write(2000)), args)
+		})
+	}
 }
 
-// An export through the root is left out: it still makes these queries over twice as slow.
+// Each worker keeps a share of 3.5%, and this is four times the workers that a whole machine gets.
+func TestWritesComeFirstBesideManyExportingServers(t *testing.T) {
+	c := upOnOneCore(t, "--workers", "8")
+	c.requireFirst(c.timer(c.write(10000)), append(endlessExports()["in the cluster"], "--parallel", "8"))
+}
+
 func TestSmallQueriesComeBeforeAnExport(t *testing.T) {
 	for _, name := range []string{"in the cluster", "an aggregate"} {
-		args := endlessExports()[name]
-		t.Run(name, func(t *testing.T) {
-			c := upOnOneCore(t)
-			c.Save(readings("volts", 0, 5000))
-			c.requireFirst(c.timer(func(number int64) *http.Request {
-				// No two have the same time, so none is answered from the root's memory.
-				query := fmt.Sprintf(`%s/api/v1/query?query=count({__name__=~"volts.*"})&time=%d.%03d`, c.URL, number/1000, number%1000)
-				r, _ := http.NewRequest(http.MethodGet, query, nil) // the URL is sound
-				return r
-			}), args)
-		})
+		t.Run(name, func(t *testing.T) { requireSmallQueriesFirst(t, endlessExports()[name]) })
 	}
+}
+
+func TestSmallQueriesComeBeforeAnExportThroughTheRoot(t *testing.T) {
+	knownbug.Expect(t, "that is over", func(t *testing.T) { requireSmallQueriesFirst(t, endlessExports()["through the root"]) })
+}
+
+func requireSmallQueriesFirst(t *testing.T, export []string) {
+	c := upOnOneCore(t)
+	c.Save(readings("volts", 0, 5000))
+	c.requireFirst(c.timer(func(number int64) *http.Request {
+		// No two have the same time, so none is answered from the root's memory.
+		query := fmt.Sprintf(`%s/api/v1/query?query=count({__name__=~"volts.*"})&time=%d.%03d`, c.URL, number/1000, number%1000)
+		r, _ := http.NewRequest(http.MethodGet, query, nil) // the URL is sound
+		return r
+	}), export)
 }
 
 // The worker has been started anew from another session, and programs that know nothing of Sluice fill its core.

@@ -36,7 +36,12 @@ func newReceiver(t *testing.T) receiver {
 // manual returns the first block of code under a heading, aimed at the cluster.
 func (r receiver) manual(heading string) string {
 	r.t.Helper()
-	return strings.NewReplacer("https://sluice.example:9400", r.URL, "/etc/sluice-client", r.credentials).Replace(blockUnder(r.t, heading))
+	return r.aim(blockUnder(r.t, heading))
+}
+
+// aim puts the cluster in the place of the manual's example.
+func (r receiver) aim(settings string) string {
+	return strings.NewReplacer("https://sluice.example:9400", r.URL, "/etc/sluice-client", r.credentials).Replace(settings)
 }
 
 func blockUnder(t *testing.T, heading string) string {

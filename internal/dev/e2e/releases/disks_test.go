@@ -169,7 +169,11 @@ func TestRecordOverriddenDisks(t *testing.T) {
 		must(t, os.CopyFS(c.Node(name).DataDir, os.DirFS(filepath.Join(copies, name))))
 		c.Start(name)
 	}
-	c.Start("root-0")
+	for _, node := range c.State().Nodes {
+		if node.DataDir == "" {
+			c.Start(node.Name)
+		}
+	}
 	e2e.Eventually(t, func() error {
 		if out := c.Sluice("override", "--all", "--accept-data-loss"); out.Status != 0 {
 			return errors.New(out.Stderr)

@@ -7,6 +7,7 @@ package releases_test
 import (
 	"bytes"
 	"flag"
+	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
@@ -32,9 +33,11 @@ const (
 	fourth release = "fd531f7c" // adds withdrawals in the log
 	fifth  release = "cbf88cf3" // adds the map
 	sixth  release = "94bc2de8" // adds every leap, and a store's branch
+	// seventh is from shortly before that release, and has its formats. It adds sites, notaries, workers and computed values.
+	seventh release = "fab01cdf"
 )
 
-var releases = []release{first, second, third, fourth, fifth, sixth}
+var releases = []release{first, second, third, fourth, fifth, sixth, seventh}
 
 // since returns r and the releases after it.
 func since(r release) []release { return releases[slices.Index(releases, r):] }
@@ -66,11 +69,13 @@ func recording(t *testing.T, oldest release) release {
 // recordedDir stands for the cluster's folder in a recorded topology.
 const recordedDir = "/cluster"
 
-// pack keeps a stopped cluster's topology and disks.
+// pack keeps a stopped cluster's topology and disks, and what its query servers have recorded of their writes.
 func (r release) pack(t *testing.T, name string, c *e2e.Cluster) {
 	topology := read(t, c.TopologyFile())
 	must(t, os.WriteFile(c.TopologyFile(), bytes.ReplaceAll(topology, []byte(c.Dir), []byte(recordedDir)), 0o644))
-	members := []string{filepath.Base(c.TopologyFile())}
+	members, err := fs.Glob(os.DirFS(c.Dir), "*.confirmed.json")
+	must(t, err)
+	members = append(members, filepath.Base(c.TopologyFile()))
 	for _, node := range c.State().Nodes {
 		if node.DataDir != "" {
 			members = append(members, node.Name)

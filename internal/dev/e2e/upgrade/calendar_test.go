@@ -1,6 +1,9 @@
 package upgrade_test
 
 import (
+	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -51,4 +54,19 @@ func TestTheLastReleaseRefusesMonthsAndTimeWeightedMeans(t *testing.T) {
 			c.Restart(next)
 		}
 	}
+}
+
+// A day beside its month would count twice, and the first day would replace the month.
+func TestTheLastReleaseAddsNoDayToATableOfMonths(t *testing.T) {
+	t.Parallel()
+	c, dir := e2e.Up(t, "--synthetic-series", "2", "--shards", "1", "--leaves", "0", "--mids", "0"), t.TempDir()
+	table := filepath.Join(dir, "table")
+	job := []string{"--match", "*", "--step", "1h", "--agg", "max", "--table", table, "--out", filepath.Join(dir, "{day}")}
+	c.Sluice("export", append(job, "--month", "2026-03")...).Succeeded()
+	for _, flags := range [][]string{{"--day", "2026-03-02"}, {"--day", "2026-03-01", "--overwrite"}} {
+		args := slices.Concat([]string{"export", "--server", c.URL}, job, flags)
+		e2e.Finish(t, exec.CommandContext(t.Context(), e2e.Release(t, "94bc2de8"), args...)).Exited(1, "Sluice adds only to a table that is all its own")
+	}
+	c.Sluice("export", append(job, "--month", "2026-04")...).Succeeded()
+	c.Sluice("verify", table).Succeeded()
 }

@@ -142,14 +142,14 @@ func (d *Decoder) resetLine() {
 }
 
 func (d *Decoder) refuse(reason gateway.Reason, cause error) (series.Key, *chunk.Samples, error) {
-	d.refusal = gateway.Refusal{Reason: reason, Cause: cause, Place: place{d}}
+	d.refusal = gateway.Refusal{Reason: reason, Cause: cause, Place: linePosition{d}}
 	return nil, nil, &d.refusal
 }
 
-// A place names the line or the field that a decoder has last read.
-type place struct{ *Decoder }
+// A linePosition names the line or the field that a decoder has last read.
+type linePosition struct{ *Decoder }
 
-func (p place) String() string {
+func (p linePosition) String() string {
 	if p.given == 0 {
 		return fmt.Sprintf("line %d", p.lines.number)
 	}

@@ -4,6 +4,8 @@
 // its other counts are lowered by as much, as in the algorithm of Misra and Gries. A label that has been pruned has its
 // values counted from their sorted list, and its remaining counts put right in a second pass, if they could matter.
 // So every figure is exact. What may be missing is a value that was pruned, and Stats.Unsure bounds its series.
+//
+//	stats, err := cardinality.Count(source, 10, 64<<20)
 package cardinality
 
 import (

@@ -20,7 +20,8 @@ const (
 	// A round that still rests on disks after canvassAfter looks for rivals while it waits. Otherwise a site that is dark
 	// would cost it two timeouts in a row.
 	canvassAfter = 200 * time.Millisecond
-	// A round that was overtaken hands that search to the next attempt, unless it is older than searchLife.
+	// A round that was overtaken hands that search to the next attempt, unless it has ended over searchLife ago.
+	// A search of thousands of nodes takes longer than that, and no rival would leave a round so much time.
 	searchLife = 3 * time.Second
 )
 
@@ -124,7 +125,7 @@ func (p *Proposer) run(ctx context.Context, c Change) (_ Value, err error) {
 		p.cached = *c.Keep
 	}
 	r := &round{Proposer: p, change: c, have: p.cached}
-	if s := p.overtaken; s != nil && s.ballot == p.cached.Ballot && time.Since(s.began) < searchLife {
+	if s := p.overtaken; s != nil && s.ballot == p.cached.Ballot && s.isFresh() {
 		r.early = s
 	}
 	defer func() {
@@ -188,16 +189,25 @@ type round struct {
 	present map[string]Promise
 	// lastTime is the latest in any descent that the round has seen.
 	lastTime int64
-	// early is the search for rivals that began while the round was waiting for promises, if one did.
+	// early is the round's search for rivals, if it has one. It may have begun while the round was waiting for promises.
 	early *search
 }
 
 // A search is one call of FindRivals, for the value of a ballot. done is closed when it has returned.
 type search struct {
 	ballot          Ballot
-	began           time.Time
+	began, ended    time.Time
 	done            chan struct{}
 	rivals, unheard []string
+}
+
+func (s *search) isFresh() bool {
+	select {
+	case <-s.done:
+		return time.Since(s.ended) < searchLife
+	default:
+		return true
+	}
 }
 
 func (r *round) startSearch(ctx context.Context) *search {
@@ -205,18 +215,19 @@ func (r *round) startSearch(ctx context.Context) *search {
 	s := &search{ballot: latest.Ballot, began: time.Now(), done: make(chan struct{})}
 	go func() {
 		defer close(s.done)
-		s.rivals, s.unheard = r.FindRivals(context.WithoutCancel(ctx), latest) // its calls have timeouts
+		s.rivals, s.unheard = r.FindRivals(ctx, latest)
+		s.ended = time.Now()
 	}()
 	return s
 }
 
 // findRivals is FindRivals for the latest value.
 func (r *round) findRivals(ctx context.Context) (rivals, unheard []string) {
-	if s := r.early; s != nil && s.ballot == r.latest().Ballot {
-		<-s.done
-		return s.rivals, s.unheard
+	if r.early == nil || r.early.ballot != r.latest().Ballot {
+		r.early = r.startSearch(ctx)
 	}
-	return r.FindRivals(ctx, r.latest())
+	<-r.early.done
+	return r.early.rivals, r.early.unheard
 }
 
 type answer struct {
@@ -282,7 +293,7 @@ func (r *round) prepare(ctx context.Context, earlier map[string]Promise) (map[st
 		}
 		select {
 		case <-searchDue:
-			r.early = r.startSearch(ctx)
+			r.early = r.startSearch(context.WithoutCancel(ctx)) // its calls have timeouts
 		case a := <-answers:
 			isPending[a.member] = false
 			if err := r.note(a); err != nil {

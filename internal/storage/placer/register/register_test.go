@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestWhichPromisesAreAQuorum(t *testing.T) {
@@ -86,6 +87,31 @@ func TestAForcedRoundGoesOnWithTheDisksThatAnswer(t *testing.T) {
 		}
 		if v, err := members.run(founders, Change{Force: true}); err != nil || string(v.Data) != "kept" || !slices.Equal(v.Everyone(), []string{"a"}) {
 			t.Errorf("the forced round has written %+v: %v", v, err)
+		}
+	})
+}
+
+// Each search takes longer than a rival leaves the round, as that of a fleet does after a blackout.
+func TestARoundThatIsOvertakenKeepsItsLongSearch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := direct{}
+		for _, name := range names[:3] {
+			members[name] = NewMember(name, 1, State{}, func(State) error { return nil })
+		}
+		searches := uint64(0)
+		p := Proposer{Network: members, Founders: names[:3], Random: func() uint64 { return 1 }}
+		p.FindRivals = func(context.Context, Value) (_, _ []string) {
+			time.Sleep(2 * searchLife)
+			searches++
+			_, _ = members["a"].Prepare(Ballot{Number: 100 * searches}, Ballot{}) // as a rival does
+			return nil, nil
+		}
+		_, err := p.Run(t.Context(), Change{})
+		if !errors.Is(err, ErrOvertaken) {
+			t.Fatalf("the first attempt: %v", err)
+		}
+		if _, err := p.Run(t.Context(), Change{}); err != nil || searches != 1 {
+			t.Errorf("after %d searches: %v", searches, err)
 		}
 	})
 }

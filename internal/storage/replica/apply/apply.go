@@ -1,5 +1,9 @@
 // Package apply applies a log's committed entries to the store, in order, or has the store refilled where the log
 // cannot. It tells the proposers of entries what became of them.
+//
+// The [Applier] is the only one to change the store's entries, and runs on a goroutine of its own, so a slow store
+// never holds up the log. For example, the leader appends entry 91 and calls [Applier.Expect]. Once that is committed,
+// [Applier.Feed] hands it over, and the writer hears the [Outcome] after the store has applied it.
 package apply
 
 import (

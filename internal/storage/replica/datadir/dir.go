@@ -1,4 +1,8 @@
 // Package datadir is a replica's data folder: what it holds, its notes, and the store that is open in it.
+//
+// What a replica cannot use may still be the only copy of something. So data is deleted only with a [Proof] that other
+// replicas hold it, and is otherwise set aside. For example, [Store.Dispose] deletes the store of a replaced replica if
+// the voters have shown that they hold all of it, and else moves it to the folder "overridden".
 package datadir
 
 import (

@@ -72,6 +72,9 @@ func (s *Store) Open() error {
 	return open()
 }
 
+// Keep is Open for a folder whose store is still open.
+func (s *Store) Keep(opened *store.Store) { s.current.Store(opened) }
+
 // Replace deletes the store, and opens in its place the one at path, or an empty one if path is "".
 // After a failure no store is open.
 func (s *Store) Replace(path string) error {

@@ -1,8 +1,11 @@
-// Package heir fills the store of a shard that is yet to be split off its parent. docs/growing.md has the steps.
+// Package heir fills the store of a shard that is yet to be split off its parent.
 //
 // An heir copies one of the parent's stores, and applies the parent's committed entries to that. It has no log and no
 // vote, so nothing that it does or suffers can harm the parent. Once the map has recorded the cut, it deletes the
 // parent's half, and is the store of a replica.
+//
+// For example, when shard 2 is split off shard 0, each of three spares calls [Heir.Run]. It returns an [Inheritance]
+// once the store is durable through the cut. Package split is the parent's side.
 package heir
 
 import (

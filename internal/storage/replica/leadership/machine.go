@@ -1,8 +1,3 @@
-// Package leadership decides who should lead a shard, and when: it times elections, fences and hand-overs, moves
-// the lead away from a slow replica or a cut link and back to the preferred one, and prepares a stop in good order.
-//
-// A Machine has no clock, disk or network. Its caller reports what it measures, and after every event calls Tick
-// and carries out the Actions. None of them bears on safety, which is package raft's: a wrong one only costs time.
 package leadership
 
 import (

@@ -1,5 +1,9 @@
 // Package mend repairs the damaged files of a replica's store from its peers, and supplies the peers' mends.
 // The store rewrites the files. This package decides when, remembers the damage, and carries the pages.
+//
+// The list of damaged files outlasts a restart. For example, a scan meets a bad checksum, and the store has
+// [Mender.Notice] called. The Mender asks each peer's [Supplier] for the lost range, and tries again until no damage is
+// left.
 package mend
 
 import (

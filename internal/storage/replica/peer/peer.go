@@ -1,4 +1,8 @@
 // Package peer says how the parts of a replica reach the other replicas of its shard.
+//
+// A peer is addressed by its seat, from 0 to 2, so callers need not know which node holds that now:
+//
+//	reply, err := peer.Ask(ctx, peers, seat, method, request, time.Second)
 package peer
 
 import (

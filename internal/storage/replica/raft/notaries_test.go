@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/notary"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -16,6 +17,7 @@ import (
 // which it changes at any time. A promise may reach only one of them, and the other late or never. Their disks go back
 // or are emptied too, but never while their replica's own disk is bad.
 func TestRandomWalksWithNotaries(t *testing.T) {
+	long.Only(t)
 	takeWalks(t, newWalkWithNotaries)
 	requireSeen(t, notaryEvents[:], seenOfNotaries[:])
 }

@@ -123,10 +123,12 @@ func (m *MapSync) Step() {
 	})
 }
 
-// absentPeer returns a peer that is thought to be down, or nil.
+// absentPeer returns a peer that is thought to be down, or nil. One that has answered from another history is missed, but runs.
+// If this replica is fenced, that one has had it stand in for the third.
 func (m *MapSync) absentPeer() *topology.Node {
 	for _, peer := range raft.Peers(m.Seat) {
-		if m.Node.Misses(peer) {
+		isLeftOut := m.Node.Excluded() == m.Seat && m.Node.IsStranger(raft.Third(m.Seat, peer))
+		if (m.Node.Misses(peer) || isLeftOut) && !m.Node.IsStranger(peer) {
 			return m.Occupant(peer)
 		}
 	}

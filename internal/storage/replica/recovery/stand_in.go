@@ -88,14 +88,18 @@ func (s *StandIn) Step(syncTime time.Duration, isUrgent bool) {
 		patience = siteStandInAfter
 		s.urge(learner)
 	}
-	if s.Node.StandIn() != raft.None && (isUrgent || s.Loop.Due(s.stuck.Add(patience+standInSyncs*syncTime))) {
+	switch isDue := s.Loop.Due(s.stuck.Add(patience + standInSyncs*syncTime)); {
+	case s.Node.StandIn() != raft.None && (isUrgent || isDue):
 		s.Loop.Start(&s.job, "a reseed", func() error { return s.reseed(s.Loop.Ctx, learner) })
+	case isDue && s.IsAway(learner):
+		s.urge(learner)
 	}
 }
 
-// urge asks a learner that answers again and again how far it has come.
+// urge asks a learner again and again how far it has come, also if the last call has failed. After a cut, the learner's
+// own calls may get through first, and it then has nothing more to say.
 func (s *StandIn) urge(learner int) {
-	if !s.IsAway(learner) && s.Loop.Due(s.urged.Add(urgentGreetEvery)) {
+	if s.Loop.Due(s.urged.Add(urgentGreetEvery)) {
 		s.urged = s.Loop.Now
 		s.Node.Greet(learner)
 		s.Loop.Due(s.urged.Add(urgentGreetEvery))

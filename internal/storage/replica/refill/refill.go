@@ -6,6 +6,10 @@
 // The old store may hold the last good copy of a range that is damaged on the peer. So it gives way only to a
 // snapshot whose every byte has been checked, and supplies the peer's mend meanwhile. An empty store has nothing
 // to lose: it takes any copy, knows which files of it are damaged, and mends those from the third replica.
+//
+// For example, a replica has applied entry 500, and its peers' logs begin at 9,000. [Refiller.Refill] copies the
+// snapshot that a peer's [Lender] holds at entry 9,400, and the replica goes on from 9,401. An interrupted copy
+// resumes.
 package refill
 
 import (

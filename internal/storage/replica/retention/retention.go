@@ -5,6 +5,9 @@
 //
 // All three may share one wrong clock or one typing error, and a small error looks like the daily step. So every step
 // only hides its samples at first. It is taken back if two replicas no longer find it due, and otherwise becomes final.
+//
+// For example, if two replicas find 1 January [Due], and the third has a clock that is a year ahead, the cutoff moves
+// to 1 January. The [Keeper] makes that final after the shard has run for 24 hours.
 package retention
 
 import (

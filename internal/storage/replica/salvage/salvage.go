@@ -4,6 +4,9 @@
 // not their outcomes, so a store that had dropped a sample would save the next value for its time, which was refused.
 // So the seed first applies all of its log, without each sample that may have been refused, and makes that durable.
 // Only then does it drop what it cannot read.
+//
+// For example, one chunk is unreadable on all three replicas, and the operator overrides. The seed calls [Run], which
+// logs the range that it drops. After a crash, Run goes on from where it was.
 package salvage
 
 import (

@@ -343,6 +343,24 @@ func TestASalvageGivesUpKeysThatNoReplicaHas(t *testing.T) {
 	}
 }
 
+// The store's indexes rule the damaged segment out for one time of a run, and not for the other.
+func TestASalvageTreatsATimeAlikeInARunAndByItself(t *testing.T) {
+	inShard(t, func(s *shard) {
+		s.writeDay()
+		s.write(values{at(0, 1): 1, at(1, 45*minute+1): 2}, false)
+		for i := range int64(20) { // which read that segment in vain, until the store looks for its gaps
+			s.write(values{at(0, 20*minute+1+i): 4}, false)
+		}
+		applied := s.last()
+		s.write(values{at(0, 1): 1, at(0, 40*minute+1): 3}, false)
+		s.write(values{at(0, 40*minute+1): 666}, false)
+		seed := s.replicaAt(applied, 1, 2)
+		seed.damage(seed.files(".samples")[1], 0, math.MaxInt)
+		seed.scrub()
+		s.expectNothingWrong(s.salvage(seed, s.config(seed)), s.leader.shown())
+	})
+}
+
 // readWithout returns a Config.Read of a log that has lost some entries.
 func (s *shard) readWithout(lost ...uint64) func(context.Context, uint64, uint64) ([]raft.Entry, error) {
 	return func(_ context.Context, first, _ uint64) ([]raft.Entry, error) {

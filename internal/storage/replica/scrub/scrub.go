@@ -1,5 +1,9 @@
 // Package scrub looks for damage while the peers can still mend it. A Files checks the store's checksums,
 // a Comparer compares its samples with the peers', and a Log reads the log again.
+//
+// They only read and report, at a pace that leaves the disk to other work. For example, when [Files] meets a flipped
+// bit, the store marks that file as damaged, and package mend repairs it. A difference that the [Comparer] finds in
+// sound files is only shown to the operator.
 package scrub
 
 import (

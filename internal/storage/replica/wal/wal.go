@@ -1,8 +1,3 @@
-// Package wal keeps a replica's log and its Raft state on disk. docs/replication.md has the format.
-//
-// Entries are appended to numbered segment files, and never changed. An entry whose index is already in the
-// log replaces the log from there on. A small state file says where the log begins. It is written in place,
-// so a replica can vote on a full disk.
 package wal
 
 import (
@@ -248,6 +243,19 @@ func (l *Log) FreedBy(index uint64) (bytes int64) {
 func (l *Log) EndOfFile(index uint64) uint64 {
 	base := l.state.Raft.Base.Index
 	return base + l.countBefore(l.places[index-base-1].Segment+1)
+}
+
+// EndOfFiles returns the last index in the first files that together have at least so many bytes, and some entry.
+func (l *Log) EndOfFiles(bytes int64) uint64 {
+	base := l.state.Raft.Base.Index
+	for _, s := range l.segments {
+		if bytes -= s.end; bytes <= 0 {
+			if count := l.countBefore(s.number + 1); count > 0 {
+				return base + count
+			}
+		}
+	}
+	return base + uint64(len(l.places))
 }
 
 // firstKept returns the number of the first file that trimming through an index would leave.

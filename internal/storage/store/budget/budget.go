@@ -1,5 +1,7 @@
 // Package budget divides a store's memory among its memtables, indexes and jobs.
 // The shares add up to no more than the whole, so a store that keeps to each keeps to its limit.
+//
+//	margin := budget.Budget(memory).DiskMargin()
 package budget
 
 import (

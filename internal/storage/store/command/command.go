@@ -1,5 +1,3 @@
-// Package command encodes the changes that a shard's log carries to its stores.
-// A command's first byte is its Kind. docs/storage.md has the format.
 package command
 
 import (

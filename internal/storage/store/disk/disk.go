@@ -1,5 +1,9 @@
 // Package disk holds what all of the store's files share: the errors that a
 // disk causes, checksums, and durable replacement of a small file.
+//
+// Its errors tell damage from a full disk, since the first calls for a mend and the second for waiting. For example, a
+// [File] that is missing fails each read as damage, so the store still opens, and mends it like any other. [SetAside]
+// never replaces what is in its folder already.
 package disk
 
 import (

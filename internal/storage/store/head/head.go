@@ -6,6 +6,11 @@
 //
 // The way to a series is a chain of cache misses, which would be most of the cost of a write or a seal.
 // So the methods that matter take many series, and go a link at a time for all: their misses then overlap.
+//
+// What [Head.Load] returns does not change with later writes, so a scan reads it without a lock:
+//
+//	err := h.Add(number, time, encoded, scratch)
+//	layers := h.Load(number, &loaded)
 package head
 
 import (

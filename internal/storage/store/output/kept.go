@@ -5,33 +5,19 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/read"
-	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
 // KeptRows finds the rows of some stubs that a copy of them can keep.
-type KeptRows []*segment.Cursor
+type KeptRows struct{ read.Cursors }
 
 // OpenRows returns cursors over some stubs.
-func OpenRows(stubs []*version.SegmentFile) (rows KeptRows) {
-	pool := segment.NewPool(read.CursorBytes / 4)
-	for _, f := range stubs {
-		rows = append(rows, pool.Cursor(f.Open(), 0))
-	}
-	return rows
-}
-
-// Focus turns to a series.
-func (k KeptRows) Focus(row table.Row) {
-	for _, c := range k {
-		c.Focus(row.Key, row.Number)
-	}
-}
+func OpenRows(stubs []*version.SegmentFile) KeptRows { return KeptRows{read.OpenCursors(stubs)} }
 
 // Has reports whether a row of the current series points at a fragment's chunk.
 func (k KeptRows) Has(f piece.Remote) (bool, error) {
-	for _, c := range k {
+	for _, c := range k.Cursors {
 		own, err := c.At(f.MinTime)
 		var block remote.Block
 		if err == nil && own == f.Summary {
@@ -47,7 +33,7 @@ func (k KeptRows) Has(f piece.Remote) (bool, error) {
 // find returns the row that has just the samples of r's next piece, if there is one.
 func (k KeptRows) find(r *read.Reader, start, end int64) (_ piece.Remote, found bool, _ error) {
 	p, err := r.Piece(start, end, piece.Summarized)
-	for _, c := range k {
+	for _, c := range k.Cursors {
 		if err != nil || p.Count == 0 {
 			break
 		}
@@ -62,7 +48,7 @@ func (k KeptRows) find(r *read.Reader, start, end int64) (_ piece.Remote, found 
 
 // keepRows adds the series' next pieces for as long as each is a row that can be kept, and moves from past them.
 func (w *SegmentWriter) keepRows(row table.Row, r *read.Reader, from *int64, end int64) error {
-	for len(w.Kept) > 0 {
+	for len(w.Kept.Cursors) > 0 {
 		kept, found, err := w.Kept.find(r, *from, end)
 		if found && err == nil {
 			*from, err = kept.MaxTime+1, w.AddRemote(row, kept)

@@ -1,6 +1,13 @@
 // Package piece unites the layers that hold one series, and cuts it into pieces at the
 // places that all replicas agree on. Scans, sealing, merging and the check for conflicts
 // all read through it.
+//
+// Pieces end at midnight UTC and after every 1,536 samples, wherever the samples lie. So replicas with the same samples
+// give the same pieces, and a leaf can compare them by their digests.
+//
+// For example, a series has its morning in a segment and its afternoon in the memtable. A [Union] of those two layers
+// gives one piece for the day. Where two layers have the same time, the later one wins, and a [Mask] hides what was
+// deleted.
 package piece
 
 import "kestrelgrid.example/sluice/internal/model/chunk"

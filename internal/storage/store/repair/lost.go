@@ -24,11 +24,11 @@ type lostRun struct {
 var errRunEnds = errors.New("the run of lost fragments ends")
 
 // salvageAfter starts the salvage of the run that follows a position. It reads ahead to where that ends.
-func (a *attempt) salvageAfter(position series.Cursor) (run lostRun, _ error) {
+func (a *mendAttempt) salvageAfter(position series.Cursor) (run lostRun, _ error) {
 	var (
 		f     = a.file
 		own   = f.Open().Cursor(0)
-		all   = append(openReplacers(a.replacers), own)
+		all   = append(read.OpenCursors(a.replacers), own)
 		first series.Key
 		hull  = version.NoTimes
 	)
@@ -37,7 +37,7 @@ func (a *attempt) salvageAfter(position series.Cursor) (run lostRun, _ error) {
 		if !f.NumberRange().Has(row.Number) {
 			return nil
 		}
-		all.focus(row)
+		all.Focus(row)
 		t := f.Times.Start
 		if bytes.Equal(row.Key, position.Key) {
 			t = position.Time + 1
@@ -75,7 +75,7 @@ func (a *attempt) salvageAfter(position series.Cursor) (run lostRun, _ error) {
 }
 
 // isUnreadable reports whether c fails to read what its series has in times.
-func (a *attempt) isUnreadable(c *segment.Cursor, times piece.Range) bool {
+func (a *mendAttempt) isUnreadable(c *segment.Cursor, times piece.Range) bool {
 	for t := times.Start; t <= times.End; {
 		fragment, err := c.At(t)
 		if err != nil || fragment.Count == 0 || fragment.MinTime > times.End {

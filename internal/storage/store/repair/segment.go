@@ -38,8 +38,8 @@ type segmentMend struct {
 	replacers []*version.SegmentFile
 }
 
-// An attempt is one try at writing the new segment.
-type attempt struct {
+// A mendAttempt is one try at writing the new segment.
+type mendAttempt struct {
 	*segmentMend
 	terms Want // what a peer must have applied
 	// trusting takes what such a peer supplies, even if that does not match.
@@ -62,7 +62,7 @@ type attempt struct {
 	inGap    *supply       // for the first of them
 	lost     lostRun       // the latest
 	codec    piece.Codec
-	later    replacerCursors
+	later    read.Cursors  // of the replacers
 	recovery *stubRecovery // of a dangling stub
 
 	tombstones *version.TombstoneFinder // the durable ones that hide some of the segment, if the attempt is trusting
@@ -103,11 +103,11 @@ func (m *segmentMend) trust(lossy bool) error {
 	return m.try(m.trustingAttempt(lossy))
 }
 
-func (m *segmentMend) trustingAttempt(lossy bool) *attempt {
+func (m *segmentMend) trustingAttempt(lossy bool) *mendAttempt {
 	s, f := m.repairer, m.file
 	trusted := Want{AnyEdit: true, LastEdit: s.host.LastEdit()}
 	trusted.Durable = max(f.Since, f.Deleted, m.replaced(), min(s.versions.Current().Mended, s.host.Applied()))
-	return &attempt{terms: trusted, trusting: true, lossy: lossy, others: m.shownByOthers()}
+	return &mendAttempt{terms: trusted, trusting: true, lossy: lossy, others: m.shownByOthers()}
 }
 
 // match tries for an exact copy of the old segment, beginning with each peer in turn.
@@ -141,16 +141,16 @@ func (m *segmentMend) match() error {
 
 // matchWithout tries for an exact copy from the first peer, less some deletions.
 func (m *segmentMend) matchWithout(missed *version.TombstoneFinder, terms Want, v *version.View) error {
-	err := m.try(&attempt{terms: terms, missed: missed, others: m.storedByOthers(v)})
+	err := m.try(&mendAttempt{terms: terms, missed: missed, others: m.storedByOthers(v)})
 	// After a replacement or a mend, the segment may share samples with the others.
 	if errors.Is(err, errIncomplete) && m.HasSum {
-		return m.try(&attempt{terms: terms, missed: missed})
+		return m.try(&mendAttempt{terms: terms, missed: missed})
 	}
 	return err
 }
 
 // try writes a new segment, and puts it in the place of the part.
-func (m *segmentMend) try(a *attempt) error {
+func (m *segmentMend) try(a *mendAttempt) error {
 	s, f := m.repairer, m.file
 	record := f.Stub
 	if a.recovery = m.openRecovery(); a.recovery != nil {
@@ -186,10 +186,10 @@ func (m *segmentMend) try(a *attempt) error {
 }
 
 // write returns the new segment, and whether it has exactly the samples of the part.
-func (m *segmentMend) write(a *attempt) (outputs []*version.SegmentFile, exact bool, err error) {
+func (m *segmentMend) write(a *mendAttempt) (outputs []*version.SegmentFile, exact bool, err error) {
 	s, f := m.repairer, m.file
 	a.segmentMend, a.cursor, a.ahead, m.reach = m, f.Open().Cursor(0), m.Gaps, 0
-	a.later = openReplacers(m.replacers)
+	a.later = read.OpenCursors(m.replacers)
 	if a.trusting {
 		a.tombstones = m.removals.Tombstones.Pick(func(t *version.Tombstone) bool { return t.Index <= m.removals.Index && t.Hides(f) })
 	}
@@ -214,12 +214,12 @@ func (m *segmentMend) write(a *attempt) (outputs []*version.SegmentFile, exact b
 	return outputs, exact, err
 }
 
-func (a *attempt) copySeries(row table.Row) error {
+func (a *mendAttempt) copySeries(row table.Row) error {
 	if !a.file.NumberRange().Has(row.Number) {
 		return nil
 	}
 	a.cursor.Focus(row.Key, row.Number)
-	a.later.focus(row)
+	a.later.Focus(row)
 	a.matched = a.tombstones.AppendMatches(a.matched[:0], row.Key)
 	end := a.file.Times.End
 	if bytes.Equal(row.Key, a.through.Key) {
@@ -240,7 +240,7 @@ func (a *attempt) copySeries(row table.Row) error {
 }
 
 // gapAt returns the gap that holds a position, or nil. Positions must rise.
-func (a *attempt) gapAt(position series.Cursor) *segment.Gap {
+func (a *mendAttempt) gapAt(position series.Cursor) *segment.Gap {
 	for len(a.ahead) > 0 && a.ahead[0].EndsBefore(position) {
 		a.ahead, a.inGap = a.ahead[1:], nil
 	}
@@ -251,7 +251,7 @@ func (a *attempt) gapAt(position series.Cursor) *segment.Gap {
 }
 
 // fillGap fetches a series from t to the end of a gap, and returns where that is.
-func (a *attempt) fillGap(row table.Row, t int64, gap *segment.Gap) (end int64, _ error) {
+func (a *mendAttempt) fillGap(row table.Row, t int64, gap *segment.Gap) (end int64, _ error) {
 	end = a.file.Times.End
 	if bytes.Equal(row.Key, gap.Through.Key) {
 		end = gap.Through.Time
@@ -264,7 +264,7 @@ func (a *attempt) fillGap(row table.Row, t int64, gap *segment.Gap) (end int64, 
 }
 
 // copyFragment copies a series' first fragment from t on, and returns where that ends.
-func (a *attempt) copyFragment(row table.Row, t int64) (end int64, _ error) {
+func (a *mendAttempt) copyFragment(row table.Row, t int64) (end int64, _ error) {
 	summary, err := a.cursor.At(t)
 	if err != nil || summary.Count == 0 {
 		return a.file.Times.End, err
@@ -282,16 +282,16 @@ func (a *attempt) copyFragment(row table.Row, t int64) (end int64, _ error) {
 	switch block, isRemote, err := a.cursor.Remote(); {
 	case err != nil:
 		return 0, err
-	case isRemote && a.recovery != nil && a.later.mayTouch(times):
+	case isRemote && a.recovery != nil && mayTouch(a.later, times):
 		return times.End, a.fetchFragment(row, times)
 	case isRemote && a.recovery != nil:
 		return times.End, a.recoverFragment(row, summary)
-	case isRemote && !a.later.mayTouch(times):
+	case isRemote && !mayTouch(a.later, times):
 		a.written.Add(summary)
 		return times.End, a.out.AddRemote(row, piece.Remote{Summary: summary, Block: block})
 	}
 	a.codec.Buffer, err = a.cursor.AppendEncoded(a.codec.Buffer[:0], &a.codec)
-	if errors.Is(err, disk.ErrCorrupt) || a.later.mayTouch(times) {
+	if errors.Is(err, disk.ErrCorrupt) || mayTouch(a.later, times) {
 		return times.End, a.fetchFragment(row, times)
 	}
 	if err != nil {
@@ -301,7 +301,7 @@ func (a *attempt) copyFragment(row table.Row, t int64) (end int64, _ error) {
 }
 
 // fetchFragment takes a fragment from the peers. If they have lost it too, those that follow are salvaged together.
-func (a *attempt) fetchFragment(row table.Row, times piece.Range) (err error) {
+func (a *mendAttempt) fetchFragment(row table.Row, times piece.Range) (err error) {
 	end := series.Cursor{Key: row.Key, Time: times.End}
 	if a.lost.in != nil && a.lost.through.Covers(end) {
 		return a.fill(a.lost.in, row, times)
@@ -316,12 +316,12 @@ func (a *attempt) fetchFragment(row table.Row, times piece.Range) (err error) {
 
 // isRemoved reports whether all that the current series has in times is deleted or has expired. A purge
 // waits for the mend. If that copied such samples, no deletion could make room for it on a full disk.
-func (a *attempt) isRemoved(times piece.Range) bool {
+func (a *mendAttempt) isRemoved(times piece.Range) bool {
 	return times.End < a.removals.Purged ||
 		slices.ContainsFunc(a.matched, func(t *version.Tombstone) bool { return t.Times.Hull(times) == t.Times })
 }
 
-func (a *attempt) ask(after series.Cursor, through series.Key, times piece.Range) *supply {
+func (a *mendAttempt) ask(after series.Cursor, through series.Key, times piece.Range) *supply {
 	want := a.terms
 	want.After, want.Through, want.Start, want.End = after.Clone(), through, times.Start, times.End
 	in := a.supply(want)
@@ -332,7 +332,7 @@ func (a *attempt) ask(after series.Cursor, through series.Key, times piece.Range
 }
 
 // fill adds what the peers have of a series in times.
-func (a *attempt) fill(in *supply, row table.Row, times piece.Range) (err error) {
+func (a *mendAttempt) fill(in *supply, row table.Row, times piece.Range) (err error) {
 	var reach uint64
 	if a.withheld == nil {
 		reach, err = a.take(in, row, times)
@@ -342,7 +342,7 @@ func (a *attempt) fill(in *supply, row table.Row, times piece.Range) (err error)
 }
 
 // take passes over the series before row, and adds the samples of that one in times. It returns their pages' reach.
-func (a *attempt) take(in *supply, row table.Row, times piece.Range) (reach uint64, _ error) {
+func (a *mendAttempt) take(in *supply, row table.Row, times piece.Range) (reach uint64, _ error) {
 	for {
 		if in.salvaging {
 			in.skipTo(series.Cursor{Key: row.Key, Time: times.Start - 1})
@@ -373,7 +373,7 @@ func (a *attempt) take(in *supply, row table.Row, times piece.Range) (reach uint
 	}
 }
 
-func (a *attempt) addSupplied(row table.Row, record stream.Record, times piece.Range, reach uint64) error {
+func (a *mendAttempt) addSupplied(row table.Row, record stream.Record, times piece.Range, reach uint64) error {
 	samples, err := record.Samples(&a.codec.Decoder)
 	if err != nil {
 		return err
@@ -389,7 +389,7 @@ func (a *attempt) addSupplied(row table.Row, record stream.Record, times piece.R
 	return a.add(row, samples.Summarize(), a.codec.Buffer)
 }
 
-func (a *attempt) add(row table.Row, summary chunk.Summary, encoded []byte) error {
+func (a *mendAttempt) add(row table.Row, summary chunk.Summary, encoded []byte) error {
 	if a.written.Add(summary); !a.trusting && a.written.Samples > a.Total.Samples {
 		return errIncomplete
 	}

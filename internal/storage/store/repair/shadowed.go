@@ -7,7 +7,6 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/read"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
-	"kestrelgrid.example/sluice/internal/storage/store/table"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
@@ -57,26 +56,9 @@ func (m *segmentMend) replaced() uint64 {
 	return index
 }
 
-// replacerCursors are cursors of the segments that a purge takes into account.
-type replacerCursors []*segment.Cursor
-
-func openReplacers(replacers []*version.SegmentFile) (r replacerCursors) {
-	pool := segment.NewPool(read.CursorBytes / 4)
-	for _, f := range replacers {
-		r = append(r, pool.Cursor(f.Open(), 0))
-	}
-	return r
-}
-
-func (r replacerCursors) focus(row table.Row) {
-	for _, c := range r {
-		c.Focus(row.Key, row.Number)
-	}
-}
-
-// mayTouch reports whether they may have a sample of the current series in times.
-func (r replacerCursors) mayTouch(times piece.Range) bool {
-	return slices.ContainsFunc(r, func(c *segment.Cursor) bool {
+// mayTouch reports whether the cursors' segments may have a sample of the current series in times.
+func mayTouch(cursors read.Cursors, times piece.Range) bool {
+	return slices.ContainsFunc(cursors, func(c *segment.Cursor) bool {
 		s, err := c.At(times.Start)
 		return err != nil || s.Count > 0 && s.MinTime <= times.End
 	})

@@ -113,7 +113,7 @@ func (r *stubRecovery) gather(row table.Row, fragments []piece.Remote, want chun
 }
 
 // recoverFragment adds the cursor's fragment from the latest backup, or from its own file if that one is left, or from the peers.
-func (a *attempt) recoverFragment(row table.Row, summary chunk.Summary) (err error) {
+func (a *mendAttempt) recoverFragment(row table.Row, summary chunk.Summary) (err error) {
 	if samples, found := a.recovery.find(row, summary); found {
 		a.codec.Buffer = a.codec.Append(a.codec.Buffer[:0], samples)
 	} else if a.codec.Buffer, err = a.cursor.AppendEncoded(a.codec.Buffer[:0], &a.codec); err != nil {

@@ -14,7 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
-var errIncomplete = errors.New("the peers hold other data than the file has lost")
+var errIncomplete = errors.New("what the other replicas have supplied is not what the damaged file has lost")
 
 // mendTable needs a peer only for lost keys, since all else in a table follows from those.
 //

@@ -77,7 +77,7 @@ func (u *undoing) separate(f *version.SegmentFile, supplied version.Patches) err
 	if err != nil {
 		return err
 	}
-	a := &attempt{trusting: true, withheld: &supplied}
+	a := &mendAttempt{trusting: true, withheld: &supplied}
 	outputs, _, err := (&segmentMend{mender: u.mender, file: f, Part: part}).write(a)
 	if err != nil {
 		return err

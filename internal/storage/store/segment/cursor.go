@@ -37,8 +37,8 @@ type Cursor struct {
 	ends    bool  // the page ends with this series
 	located bool  // the following fields are set for this series and page
 	present bool
-	first   place // the series' first row in the page, or that of an earlier series
-	picked  place
+	first   rowPosition // the series' first row in the page, or that of an earlier series
+	picked  rowPosition
 	summary chunk.Summary // of picked, unless its Count is 0
 	passed  int64         // the series' rows before picked end before this time
 }

@@ -75,7 +75,7 @@ type gapFinder struct {
 	shortest    int64       // such time
 }
 
-func (r *gapFinder) addRow(p *page, at place) {
+func (r *gapFinder) addRow(p *page, at rowPosition) {
 	if r.err != nil {
 		return
 	}

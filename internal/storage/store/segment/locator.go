@@ -63,7 +63,7 @@ func locatorBytes(groups, chunks, starts, ends int64) int64 {
 func (f *File) Locator(onProgress func()) (*Locator, error) {
 	l := &Locator{file: f, groups: make([]numberGroup, (f.LastNumber-f.FirstNumber)/groupNumbers+1)}
 	var series, fragments uint32
-	err := l.visitRows(onProgress, func(offset uint64, _ *page, _ place) {
+	err := l.visitRows(onProgress, func(offset uint64, _ *page, _ rowPosition) {
 		l.groups[offset/groupNumbers].present |= 1 << (offset % groupNumbers)
 		fragments++
 	})
@@ -73,7 +73,7 @@ func (f *File) Locator(onProgress func()) (*Locator, error) {
 	}
 	if err == nil && fragments > series {
 		l.starts, l.ends = make([]uint32, series+1), make([]int64, fragments)
-		err = l.visitRows(onProgress, func(offset uint64, _ *page, _ place) { l.starts[l.rank(offset)+1]++ })
+		err = l.visitRows(onProgress, func(offset uint64, _ *page, _ rowPosition) { l.starts[l.rank(offset)+1]++ })
 		for i := range series {
 			l.starts[i+1] += l.starts[i]
 		}
@@ -84,7 +84,7 @@ func (f *File) Locator(onProgress func()) (*Locator, error) {
 	l.chunks = make([]location, fragments)
 	var index uint32
 	previous := ^uint64(0)
-	return l, l.visitRows(onProgress, func(offset uint64, p *page, at place) {
+	return l, l.visitRows(onProgress, func(offset uint64, p *page, at rowPosition) {
 		if index++; offset != previous { // a series' rows follow one another
 			index, _ = l.chunksOf(offset)
 		}
@@ -95,10 +95,10 @@ func (f *File) Locator(onProgress func()) (*Locator, error) {
 }
 
 // visitRows gives the numbers as offsets from the segment's first.
-func (l *Locator) visitRows(onProgress func(), visit func(offset uint64, p *page, at place)) error {
+func (l *Locator) visitRows(onProgress func(), visit func(offset uint64, p *page, at rowPosition)) error {
 	f, isSound := l.file, true
 	for pages := f.Pages(); ; onProgress() {
-		more, err := pages.nextRows(func(p *page, at place) {
+		more, err := pages.nextRows(func(p *page, at rowPosition) {
 			offset := p.number(at) - f.FirstNumber
 			if isSound = isSound && offset <= f.LastNumber-f.FirstNumber; isSound {
 				visit(offset, p, at)

@@ -43,8 +43,8 @@ const (
 	gapUnit = 60_000
 )
 
-// A place is a row, with the offsets of its details in the page and of its chunk in the file.
-type place struct {
+// A rowPosition is a row, with the offsets of its details in the page and of its chunk in the file.
+type rowPosition struct {
 	row, details int
 	chunk        int64
 }
@@ -73,21 +73,21 @@ func (p *page) parse() bool {
 	return true
 }
 
-func (p *page) word(row int) uint64    { return le.Uint64(p.data[headerBytes+row*wordBytes:]) }
-func (p *page) number(at place) uint64 { return p.word(at.row) >> 22 }
+func (p *page) word(row int) uint64          { return le.Uint64(p.data[headerBytes+row*wordBytes:]) }
+func (p *page) number(at rowPosition) uint64 { return p.word(at.row) >> 22 }
 
-func (p *page) start() place {
-	return place{details: headerBytes + p.rows*wordBytes, chunk: int64(le.Uint64(p.data[10:]))}
+func (p *page) start() rowPosition {
+	return rowPosition{details: headerBytes + p.rows*wordBytes, chunk: int64(le.Uint64(p.data[10:]))}
 }
 
-func (p *page) next(at place) place { return at.after(p.word(at.row)) }
+func (p *page) next(at rowPosition) rowPosition { return at.after(p.word(at.row)) }
 
-func (at place) after(word uint64) place {
-	return place{at.row + 1, at.details + int(word>>16&63), at.chunk + int64(uint16(word))}
+func (at rowPosition) after(word uint64) rowPosition {
+	return rowPosition{at.row + 1, at.details + int(word>>16&63), at.chunk + int64(uint16(word))}
 }
 
 // find returns a series' first row from the given one on.
-func (p *page) find(number uint64, at place) (_ place, found bool) {
+func (p *page) find(number uint64, at rowPosition) (_ rowPosition, found bool) {
 	words := p.data[headerBytes+at.row*wordBytes : headerBytes+p.rows*wordBytes]
 	for ; len(words) >= wordBytes; words = words[wordBytes:] {
 		word := le.Uint64(words)
@@ -100,7 +100,7 @@ func (p *page) find(number uint64, at place) (_ place, found bool) {
 }
 
 // skip passes over a series' rows that end before t, many at a time. It may stop early.
-func (p *page) skip(number uint64, at place, t int64) place {
+func (p *page) skip(number uint64, at rowPosition, t int64) rowPosition {
 	const stride = 12
 	for at.row+stride < p.rows && p.word(at.row+stride)>>22 == number {
 		ahead := at
@@ -115,22 +115,22 @@ func (p *page) skip(number uint64, at place, t int64) place {
 	return at
 }
 
-func (p *page) chunk(at place) tree.Block {
+func (p *page) chunk(at rowPosition) tree.Block {
 	return tree.Block{Offset: at.chunk, Size: uint32(uint16(p.word(at.row))), Checksum: le.Uint32(p.data[at.details:])}
 }
 
-func (p *page) maxTime(at place) int64 {
+func (p *page) maxTime(at rowPosition) int64 {
 	difference, _ := binary.Varint(p.data[at.details+12:])
 	return int64(le.Uint64(p.data[2:])) + difference
 }
 
-func (p *page) summary(at place) (s chunk.Summary) {
+func (p *page) summary(at rowPosition) (s chunk.Summary) {
 	p.readSummary(at, &s)
 	return s
 }
 
 // maxGap finds the byte for it by the length of what follows the summary. Earlier releases neither write nor read that.
-func (p *page) maxGap(at place) int64 {
+func (p *page) maxGap(at rowPosition) int64 {
 	rest := p.readSummary(at, new(chunk.Summary))
 	if own := len(rest) - len(p.data[p.next(at).details:]); own%addressBytes != 1 {
 		return chunk.Window
@@ -139,7 +139,7 @@ func (p *page) maxGap(at place) int64 {
 }
 
 // readSummary sets s, and returns the rest of the page.
-func (p *page) readSummary(at place, s *chunk.Summary) (rest []byte) {
+func (p *page) readSummary(at rowPosition, s *chunk.Summary) (rest []byte) {
 	details := p.data[at.details+4:]
 	s.Sum, details = le.Uint64(details), details[8:]
 	difference, details := cutUvarint(details)

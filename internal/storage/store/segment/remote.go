@@ -35,7 +35,7 @@ type UnfetchedError struct {
 func (*UnfetchedError) Error() string { return remote.ErrNotYet.Error() }
 func (*UnfetchedError) Unwrap() error { return remote.ErrNotYet }
 
-func (p *page) isRemote(at place) bool { return len(p.objects) > 0 && p.chunk(at).Size == 0 }
+func (p *page) isRemote(at rowPosition) bool { return len(p.objects) > 0 && p.chunk(at).Size == 0 }
 
 // Remote says where the chunk of the picked fragment lies, if that is in the archive.
 func (c *Cursor) Remote() (_ remote.Block, isRemote bool, _ error) {

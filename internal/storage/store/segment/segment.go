@@ -1,13 +1,3 @@
-// Package segment reads and writes the immutable files that hold samples.
-//
-// A segment lists its series in the order of their keys, so that an export reads it from front to
-// back. But it names them by number, and holds only one key for each page of about 150 fragments.
-// Whoever knows a series' key and number finds the page by the key, and the rows by the number.
-// So a segment does not depend on how the table of series is laid out, and neither is written
-// again when the other is merged.
-//
-// The manifest keeps the Info, so opening a segment reads nothing, and each byte is vouched for
-// by a chain of checksums: manifest, directory, page, chunk.
 package segment
 
 import (
@@ -123,10 +113,10 @@ func (f *File) Pages() *Pages { return &Pages{cursor: f.Cursor(4 * PagesBytes), 
 
 // Next calls visit with the series' number and the end of each fragment in a batch. It reports whether more follow.
 func (p *Pages) Next(visit func(number uint64, t int64)) (more bool, _ error) {
-	return p.nextRows(func(p *page, at place) { visit(p.number(at), p.maxTime(at)) })
+	return p.nextRows(func(p *page, at rowPosition) { visit(p.number(at), p.maxTime(at)) })
 }
 
-func (p *Pages) nextRows(visit func(*page, place)) (more bool, _ error) {
+func (p *Pages) nextRows(visit func(*page, rowPosition)) (more bool, _ error) {
 	c := p.cursor
 	end := min(p.next+BatchPages, c.file.Directory.Entries)
 	if err := c.prefetchPages(p.next, end); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -57,6 +58,7 @@ func writeFile(t *testing.T, rows []Row, memory int64) *File {
 }
 
 func TestCursorsAgreeWithTheFilter(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	rows, fresh := testRows(groupSpan * 9 / 8)
 	manyGroups, fullGroups := writeFile(t, rows, 1<<16), writeFile(t, rows, 1<<30)

@@ -1,6 +1,15 @@
 // Package tree reads and writes immutable B+trees inside a file. An entry can
 // be found by its key or by its ordinal, and writing or reading holds a page
 // for each level and a buffer of the caller's choosing.
+//
+// Whatever points to a page also has its checksum, in a [Block]. So whoever trusts the [Root] can trust every byte that
+// a [Cursor] returns. A [Writer] takes its entries in rising order.
+//
+// A page is the prefix that its keys share, its entries, a 6-byte slot for each, and the uint16 length of the prefix
+// and number of entries.
+//
+//	cursor.Reset(file, root, 0)
+//	err := cursor.Seek(key)
 package tree
 
 import (

@@ -3,6 +3,9 @@
 //
 // A decimal is the uvarint 8×zigzag(digits) + places, for up to 6 places. Any other value is
 // the byte 7 and its 8 bytes. A meter reading such as 230.57 takes 3 bytes.
+//
+//	encoded := value.Append(nil, 230.57)
+//	v := value.ReadScaled(encoded).Float()
 package value
 
 import (

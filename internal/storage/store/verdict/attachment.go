@@ -21,9 +21,9 @@ func (v *Verdict) attaches() bool { return command.KindOf(v.command) == command.
 
 // writesIn reports whether s may add a sample to the day of a time.
 func (s *stretch) writesIn(t int64) bool {
-	var at claim
+	var at itemRange
 	at.setTimes(t, t)
 	return slices.ContainsFunc(s.verdicts, func(v *Verdict) bool {
-		return slices.ContainsFunc(v.claims, func(c claim) bool { return c.day == at.day })
+		return slices.ContainsFunc(v.claims, func(c itemRange) bool { return c.day == at.day })
 	})
 }

@@ -24,7 +24,7 @@ const markBytes = 16
 // idleSlots holds tables by the logarithm of their size.
 var idleSlots [bits.UintSize]sync.Pool
 
-func (c *claim) key() uint64 { return (c.id.Lo+uint64(c.day))*0x9E3779B97F4A7C15 | 1 }
+func (c *itemRange) key() uint64 { return (c.id.Lo+uint64(c.day))*0x9E3779B97F4A7C15 | 1 }
 
 func (m *marks) home(key uint64) uint64 {
 	i, _ := bits.Mul64(key, uint64(len(*m.slots)))
@@ -32,7 +32,7 @@ func (m *marks) home(key uint64) uint64 {
 }
 
 // warm loads the slots of a group of claims into the processor's cache.
-func (m *marks) warm(claims []claim) {
+func (m *marks) warm(claims []itemRange) {
 	if m.slots == nil {
 		return
 	}
@@ -53,13 +53,15 @@ func (m *marks) probe(key uint64) *mark {
 	}
 }
 
-func (s *mark) overlaps(c *claim) bool { return s.key != 0 && s.first <= c.last && c.first <= s.last }
+func (s *mark) overlaps(c *itemRange) bool {
+	return s.key != 0 && s.first <= c.last && c.first <= s.last
+}
 
 // overlap reports whether an earlier claim may have one of c's times.
-func (m *marks) overlap(c *claim) bool { return m.used > 0 && m.probe(c.key()).overlaps(c) }
+func (m *marks) overlap(c *itemRange) bool { return m.used > 0 && m.probe(c.key()).overlaps(c) }
 
 // add marks a claim, for which room must be reserved. It returns what overlap would have.
-func (m *marks) add(c *claim) (overlaps bool) {
+func (m *marks) add(c *itemRange) (overlaps bool) {
 	s := m.probe(c.key())
 	if s.key == 0 {
 		*s = mark{c.key(), c.first, c.last}

@@ -173,7 +173,7 @@ type recheck struct {
 	suspects []int
 }
 
-func (r *recheck) findSuspects(claims []claim) {
+func (r *recheck) findSuspects(claims []itemRange) {
 	r.own.marks.reserve(len(claims))
 	for i := range claims {
 		if i%GroupItems == 0 {

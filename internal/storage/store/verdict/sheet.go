@@ -226,7 +226,7 @@ func (s *Sheet) noteRefusals() {
 
 // defers reports whether the sheet defers an item of the batch.
 func (s *Sheet) defers(item int) bool {
-	i, found := slices.BinarySearchFunc(s.verdict.claims, item, func(c claim, item int) int { return int(c.item) - item })
+	i, found := slices.BinarySearchFunc(s.verdict.claims, item, func(c itemRange, item int) int { return int(c.item) - item })
 	return found && s.fates[i] == deferred
 }
 

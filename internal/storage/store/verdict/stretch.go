@@ -32,7 +32,7 @@ type stretch struct {
 
 // What a stretch holds for an item and for a new series, at most.
 const (
-	itemBytes      = int(unsafe.Sizeof(claim{})) + 4*markBytes
+	itemBytes      = int(unsafe.Sizeof(itemRange{})) + 4*markBytes
 	newSeriesBytes = 80
 )
 

@@ -38,7 +38,7 @@ type Verdict struct {
 
 	command  []byte
 	maxBytes int         // of the command
-	claims   []claim     // one for each of its items
+	claims   []itemRange // one for each of its items
 	newIDs   []series.ID // of its keys
 	// times are those of all samples of the batch, also of the ones that were taken out.
 	times piece.Range
@@ -55,8 +55,8 @@ func (v *Verdict) hasMissed() bool {
 	return v.missed.Overlaps(v.times) || v.missedNumbers && len(v.newIDs) > 0
 }
 
-// A claim is the series and the times of an item.
-type claim struct {
+// An itemRange is the series and the times of an item.
+type itemRange struct {
 	id          series.ID
 	day         uint32 // from series.MinTime on
 	first, last uint32 // milliseconds in that day
@@ -68,7 +68,7 @@ var (
 	allTimes = piece.Range{Start: series.MinTime, End: series.MaxTime}
 )
 
-func (c *claim) setTimes(first, last int64) {
+func (c *itemRange) setTimes(first, last int64) {
 	since := uint64(first - series.MinTime)
 	c.day, c.first = uint32(since/uint64(chunk.Window)), uint32(since%uint64(chunk.Window))
 	c.last = c.first + uint32(last-first)
@@ -102,9 +102,9 @@ type Write struct {
 func (v *Verdict) Begin(w Write) (*Sheet, error) {
 	v.Cutoff, v.Items = w.Cutoff, len(w.IDs)
 	v.command, v.maxBytes, v.newIDs, v.times = w.Command, w.MaxBytes, w.NewIDs, noTimes
-	v.claims = make([]claim, len(w.IDs))
+	v.claims = make([]itemRange, len(w.IDs))
 	for i, id := range w.IDs {
-		v.claims[i] = claim{id: id, item: int32(i)}
+		v.claims[i] = itemRange{id: id, item: int32(i)}
 	}
 	return v.newSheet()
 }

@@ -26,4 +26,47 @@
 //	err = set.Commit(version.FilesOf(merged), nil, func(c *version.Contents) {
 //		c.Segments = version.ReplaceFiles(c.Segments, inputs, merged)
 //	})
+//
+// # The format
+//
+// A store of version 1 is migrated. One of version 2 opens as it is, and becomes version 3 once all replicas of its
+// shard know that. It becomes version 4 with its first withdrawal or loss.
+//
+// It becomes version 5 with its first cut or stub. Version 3 compresses the manifest, and the later ones add those
+// things to it.
+//
+// Integers are little-endian, but big-endian in the keys of trees, where times also have their sign bit flipped.
+//
+// Checksums are CRC-32C. Chunks are described in the chunk format.
+//
+//	File                     Contents
+//	-----------------------  -----------------------------------------------------------------------------------------
+//	MANIFEST                 Two copies of: sluice store\n, the uint32 version, deflated JSON and a checksum. Then a
+//	                         checksum of both, which lets the first release read the version and refuse it. The JSON
+//	                         holds the node's identity, the state at the last seal, the tombstones, the purged ones
+//	                         that a peer may lack, the dropped series and the list of files. It is replaced by a
+//	                         rename.
+//	NNNNNNNN.table           The series with one range of numbers
+//	NNNNNNNN.samples         A segment
+//	NNNNNNNN.excerpt         A table or a segment with some series of another. One of summaries has chunks of size 0.
+//	                         The manifest's Excerpts name that other file, a hash of the selectors, the times of the
+//	                         cuts, and for an edge the time at which it begins.
+//	NNNNNNNN.*.scratch       Space for sorting, while a table is written
+//	HISTORY-ID, FOUNDING-ID  Nothing. They name the store's history and founding, in hexadecimal. ERA-N did that up to
+//	                         version 4.
+//	BRANCH-TERM-INDEX        Nothing. It names the entry at the shard's last leap, in hexadecimal.
+//	SEALED-INDEX             Nothing. It names the last entry of which the files hold anything, in case the manifest
+//	                         is lost.
+//	LINE                     In a store that began as a copy of its parent's: which of that shard's entries it held,
+//	                         and where their terms leap
+//	LOCK, RESERVE*           The lock, and two files that take the next manifests on a full disk. Such a manifest has
+//	                         random padding after each copy's JSON.
+//
+// Beside the store, data_dir/lineage.json (version 1) has the time of its shard's sluice init or upgrade, for backups,
+// of an earlier release's last override, and of the last loss that was acknowledged. It is a copy of the map's, from
+// which a replaced disk takes them.
+//
+// Numbered files of these kinds that the manifest does not name are removed at the start. Other files are left alone.
+// The manifest holds each file's size and checksum, and the place and checksum of each root in it. Each page holds the
+// places and checksums of the pages or chunks that it points to.
 package version

@@ -5,6 +5,11 @@
 // The newest run always takes over, so any request of an older one may arrive late, and must then be harmless.
 //
 // Of the store it needs only conditional PUTs, and uploads that can be completed just once.
+//
+//	place := bucket.New(config)
+//	work, err := place.Take(ctx, accept)
+//	... // Start, and then Begin and Save for each file
+//	err = place.Publish(ctx, manifest, uploads)
 package bucket
 
 import (
