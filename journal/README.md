@@ -256,6 +256,10 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Few, large tasks](few-large-tasks.md): why tasks were repeated, the night's CPU beside 94bc2de8, pauses on shared cores, and paced uploads that failed.
 - [Pruning shards by their filters](pruning-shards-by-their-filters.md): a query for any label reads only the shards that may have it.
 - [A storm on 24 machines](a-storm-on-24-machines.md): 800 shards through a site's loss, its return and a blackout, and where the night's time goes there.
+- [A crowd at the map](a-crowd-at-the-map.md): a thousand nodes that start together ask the placers of their own site.
+- [A follower that seals](a-follower-that-seals.md): why a large shard held writes for ten seconds.
+- [Beside the last release](beside-the-last-release.md): every turn of the manual's figures, and their methods.
+- [Figures of earlier releases](figures-of-earlier-releases.md): what the manual used to report.
 
 ## Checking
 
@@ -271,6 +275,10 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Promises whose words changed](promises-whose-words-changed.md): each change, and why it does not stand in for a fix.
 - [Simulations that replay](simulations-that-replay.md): a seeded Go runtime, made by an overlay, and what that gives up.
 - [Quick tests, and long ones](quick-tests-and-long-ones.md): why the switch is a build tag.
+- [Faults and targets in three sites](faults-in-three-sites.md): which faults have which test, and what each costs.
+- [Checking the seventh release](checking-the-seventh-release.md): old data, an upgrade under load, and the scripts of earlier bugs.
+- [The record of three sites](the-record-of-three-sites.md): what clients sent and got back while sites failed, checked against the promises.
+- [Running the long tests](running-the-long-tests.md): the commands for the simulations and their seeds.
 
 ## Replaced
 

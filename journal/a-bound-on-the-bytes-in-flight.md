@@ -82,7 +82,7 @@ Beside 20,000 samples a second, that export took 2.0 s with either mechanism. Bu
 what a probe waits behind the frames of its own link, and that holds up nobody else. A least target of 0.75 ms cured it, but more than doubled the queue of a simulated 10 Gbit/s link. It now applies only to a probe that such frames came ahead of: 1.1 to 1.2 s.
 With only 4 shards on 32 cores, that took the export from 3.8 s to 2.9, but **the brake's was 1.6.** A longer target would close the gap, and the table above shows what that costs heavier writes.
 
-Fleets with longer round trips get a longer target, and yield less. On the fleet of the [final figures](../docs/performance.md#the-real-night), at 2 ms, the query took 2.9 times as long. On 48 machines at 3 ms, beside 25 million samples a second:
+Fleets with longer round trips get a longer target, and yield less. On the fleet of the [final figures](figures-of-earlier-releases.md#the-real-night), at 2 ms, the query took 2.9 times as long. On 48 machines at 3 ms, beside 25 million samples a second:
 
 | The target has this much of a round trip | Night, s | Writes' median | 99th percentile | Query |
 |---|---|---|---|---|

@@ -28,7 +28,7 @@ Figures are single runs of [the reference night](the-roofline-of-the-night.md).
 ## Where the rest goes
 
 `sluice topology` puts a shard's replicas on three neighbouring machines, so 24 machines are 8 groups of three. When one is lost, **two machines must send what three did:** 4.2 GB each, which takes their links 10.8 s at the rate of plain TCP.
-That is the whole night without a fault. On the next fleet, where the cores set the pace, [the same faults cost 1 to 21%](../docs/performance.md#the-real-night), against 60% before. The search for workers waits 0.3 s for the absent, and the tasks 0.3 s for the roll call. The export's last question, for the cluster's lineage, waited up to 1.4 s in these runs, and now waits 0.1 s for each tier.
+That is the whole night without a fault. On the next fleet, where the cores set the pace, [the same faults cost 1 to 21%](figures-of-earlier-releases.md#the-real-night), against 60% before. The search for workers waits 0.3 s for the absent, and the tasks 0.3 s for the roll call. The export's last question, for the cluster's lineage, waited up to 1.4 s in these runs, and now waits 0.1 s for each tier.
 
 Spreading each machine's partners over its racks would share that load among 16. But then any two lost machines of different racks would stop some shards, where now 2 pairs in 23 do, and 64 times as many triples would lose data.
 That is too dear for a gain that exists only while the senders' links are the limit. They are not beside writes, nor with a machine for each storage node. The layout stays.

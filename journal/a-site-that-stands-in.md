@@ -2,7 +2,7 @@
 
 ## The problem
 
-Site x returns from a power cut, and site y dies a moment later. Site z then has to [reseed](../docs/replication.md#reseeds) every shard with x, which needs the map. Writes stopped for up to 39 s on real processes.
+Site x returns from a power cut, and site y dies a moment later. Site z then has to [reseed](../docs/replication.md#which-log-is-this) every shard with x, which needs the map. Writes stopped for up to 39 s on real processes.
 
 ## Where the time went
 

@@ -92,3 +92,90 @@ So the night is still noticed, by 1.3 to 2.4 times in the slowest writes, and by
    But that took 150 s from the cut, of which the nodes' start was 26 to 53 s, and the rest a queue for the map. A restart of all three sites took as long. They stay off by default, since small clusters pay more.
 
 We cannot explain the night in the second site. It read 38 GB in 3 million reads, sent twice the bytes, and one of its eight machines uploaded nothing.
+
+## The third run
+
+1. What does release 94bc2de8 need on the same machines, for the night alone and beside writes, and for small queries? No fleet has compared the two.
+2. How long is a night that is really cold, once every excerpt has been written? And does the slow night in the second site repeat?
+3. Does a site's return still stall shard 0, now that a node keeps its links to its fellows?
+4. With the defaults, how soon can a control room read after a blackout, and how long does the one override take?
+
+The fleet had the same shape, and ran for 42 minutes, which is 153 core-hours. Release 94bc2de8 went first, and then commit cb4f9845 on freshly loaded disks. Every trailer was right.
+The release knows racks but no sites, so it reads and uploads on all 24 machines, and sends most of the night between sites. The new code uses one site's eight.
+
+**The machines' hosts were overbooked,** and more so during the new code's turn. Single machines lost up to 60% of their cores' time. So these figures are worse than the second run's, and they compare the two programs only roughly.
+
+| Seconds, with `--step 1m` unless raw | First, beside the scrub | Cold | Warm, twice | Raw, warm | Beside writes, twice | The lead site is lost after 4 s | With that site dead |
+|---|---|---|---|---|---|---|---|
+| 94bc2de8 | 24.4 | 19.7 | 13.7, 13.2 | 9.2 | 30.9, 44.7 | 74.4 | Not run |
+| Its machines' time that was stolen, % | 14 | 18 | 18, 16 | 15 | 10, 10 | 7 | |
+| cb4f9845 | 26.0 | **36.7** | **19.1, 18.5** | 20.2 | **26.9, 23.6** | 65.9 | 23.4 |
+| Stolen, % | 14 | 30 | 29, 28 | 29 | 21, 20 | 13 | 9 |
+
+The release's lead site was only cut off, and the new code's also lost power. The new code's night in the second site was cold there.
+
+| | 94bc2de8, warm | cb4f9845, warm | cb4f9845, cold |
+|---|---|---|---|
+| Machines that worked | 24 | 8 | 8 |
+| CPU a sample, in ns: storage; workers | 69; 41 | 39; 30 | 100; 41 |
+| Scans: half, 90% and all of the machines were done after, in s | 11.9, 12.2, 12.2 | 16.4, 16.9, 16.9 | 35.0, 35.0, 35.0 |
+| Uploads: the same | 12.1, 12.7, 12.7 | 15.4, 18.1, 18.1 | 33.5, 36.2, 36.2 |
+| Until then, % of the cores: in Sluice; in the tunnel and the kernel; stolen; waiting for a disk; idle | 33; 8; 16; 2; 41 | 34; 8; 28; 0; 29 | 32; 6; 30; 6; 26 |
+
+There is no tail, since every task merges a stream from every machine, and so all go at the pace of the slowest. The limit is still 2.8 s, so the warm night took 6.6 times that.
+
+| Beside those nights | 94bc2de8 | cb4f9845 |
+|---|---|---|
+| Samples saved a second, of 4.0 million, without a night | 4.0 million | 3.7 million |
+| The same, beside each of the two nights | 2.3 and 2.0 million | 3.8 and 3.5 million |
+| Failed requests, which the senders repeated | 5,144 and 47,507 | 0 and 0 |
+| A write's slowest 1% at the four roots, from when it was due, without a night | 0.8 to 1.6 s | 3.2 to 3.9 s, and 18 s at one |
+| Beside the first night; the second | 15 to 18 s; 26 to 44 s | 3.5 to 4.7 s, and 33 s at one; 5.6 to 7.1 s, and 35 s at one |
+| One device's hour: the median without a night; beside the first | 0.19 to 0.21 s; 0.54 to 0.59 s | 0.29 to 0.59 s; 0.31 to 0.46 s |
+
+That one root shared six cores with its sender, and the host took 38% of them. It was behind from its first seconds on.
+
+1. **Alone, the new night is slower than the release's on this fleet, and beside writes it is faster.** It costs 0.63 of the CPU, but has a third of the machines. That is the price of keeping the night off the links between sites, which here were wide enough for it. The release got its time by halving the writes, and by failing many of them.
+2. **A cold night takes twice as long as a warm one,** and reads 40 GB by the machines' counters, which count the image and the disk under it. That also explains the second run's slow night: the second site's replicas had never served it, so it was cold. Again one of that site's eight machines uploaded nothing, and we do not know why.
+   Scaled to the target, with six times the samples and four times the cores, the cold night would take 55 s, which misses the aim of 30. The second run's would take 22 s. Neither had writes beside it. The warm night with a site dead, beside writes, scales to 35 s.
+3. **The site's loss and return.** 798 shards had a new leader within 2.8 s, and half within 1.2. The other two logged no election in those seconds. The longest write took 4.3 to 6.5 s at the three sound roots, as in the 20 s before, and one of them failed 1,178 requests.
+   The return no longer stalled shard 0. Those roots failed no request, and their longest write took 2.2 to 5.0 s. The overloaded root got 503 from other shards for about 25 s.
+4. **After the blackout the override failed.** The lead site stayed silent. For ten minutes the map mostly had no quorum, with over 3,000 callers waiting at one placer, and `sluice override --all` gave up after two silent minutes. An unconfirmed read of a minute of 4.8 million series took 36 s, and an earlier one had not ended after 60.
+   55 s after the lead site was switched on, all shards served, and **nothing was lost** of the four whole minutes that we checked.
+
+**Small queries were no faster than the release's.** 64 clients of one root got 45 to 87 answers a second, against 65 to 123, and 256 clients got 124 to 285, against 130. Each query read only 20 shards, but first waited for a round that lasts as long as the slowest machine. We first blamed the root's wait for more clients too, but in two dumps it was waiting for the round. A lone query took 0.12 s, against 0.15.
+
+## The fourth run
+
+The third run's failure [was mended on one machine](a-crowd-at-the-map.md), which holds only 300 shards at their real pace.
+
+1. Do 800 shards start with those fixes, and does one override now end a blackout that leaves the lead site silent? How long does it take?
+2. The target is a cold night beside writes, with all sites and with one dead. No run has timed those two.
+
+The code is commit 68c0cbfb, on a new fleet whose senders' machines had 8 cores. It ran for 14 minutes, which is 53 core-hours. The hosts took 9 to 13% of the uploading machines' time. Every trailer was right.
+
+| Night, with `--step 1m` | First, beside the scrub | Cold | Warm | Cold, beside writes | Warm, beside writes | Cold, beside writes, and the lead site loses power after 5 s | Cold, beside writes, with that site dead |
+|---|---|---|---|---|---|---|---|
+| **Seconds** | 16.1 | 16.3 | 9.7 | **28.3** | 13.0 | 35.8 | **24.2** |
+| Until the first series | 4.3 | 2.6 | 1.5 | 3.9 | 1.9 | 3.7 | 8.0 |
+| Storage, ns a sample | 54 | 52 | 24 | 119 | 58 | 140 | 91 |
+| Workers | 32 | 21 | 18 | 51 | 32 | 64 | 46 |
+| Uploads: half, 90% and all of the machines were done after, in s | | 14.7, 15.9, 15.9 | 8.5, 8.8, 8.8 | 25.9, 27.9, 27.9 | | | 22.4, 22.9, 22.9 |
+| Until then, % of their cores: in Sluice; in the tunnel and the kernel; stolen; waiting for a disk; idle | | 42; 15; 11; 6; 26 | 41; 13; 9; 1; 37 | 38; 15; 13; 7; 26 | | | 41; 15; 13; 7; 24 |
+
+**Scaled to the target,** by a factor of 1.5, the cold night beside writes would take 42 s, which misses the aim of 30. With a site dead it would take 36 s, where the aim is 45. The two differ by less than single runs do here.
+
+**What stands in the way.** The warm night takes 3.5 times its limit of 2.8 s, and there is no tail. A cold one doubles storage's CPU, to 52 ns a sample. We did not profile that, and the disks here are files on other disks. A quarter to a third of the cores stay idle, since a merge waits for the slowest of 800 streams.
+
+| At the four roots | Without a night | Beside the cold one | Beside the warm one |
+|---|---|---|---|
+| A write, from when it was due: median; slowest 1% | 0.62 to 0.65 s; 0.8 to 1.0 | 1.6 to 2.0 s; 2.9 to 4.6 | 0.9 to 1.0 s; 1.6 to 1.7 |
+| One device's hour: median; slowest | 75 to 125 ms; 210 to 325 | 340 to 400 ms; 675 to 1,250 | 200 to 230 ms; 575 to 690 |
+
+So the writes kept their rate, and none failed, but **a cold night is noticed,** by three to five times.
+
+1. **The start and the override work.** All 2,745 storage nodes were ready 29 s after the start, where the third run needed 71. After the blackout, with the lead site silent, the machines' nodes ran again 28 to 57 s after the cut, and the map had a quorum by 48 s.
+   An unconfirmed read of one device, begun at 33 s, had its answer at 49. One `sluice override --all` took 70 s, and all shards served 153 s after the cut. **Nothing was lost** of the four whole minutes that we checked.
+2. **Elections are quick, and what follows them is not.** Half of the shards had a leader after 1.1 s, 99% after 2.7, and all after 3.2. But for 20 s the roots saved only a third to a half of the writes, whose senders fell 15 to 20 s behind.
+   Shards that had elected the third site [handed over to the second](bugs/a-trickle-of-handovers-slows-all-writes.md), a few dozen each second. The site's return has the same trickle. It failed no request, and writes waited up to 7.9 s.
+3. **Small queries** reached 360 to 580 a second at each of four roots, with 256 clients each, or 1,880 together. But [the first crowd](bugs/the-first-crowd-of-small-queries-is-slow.md) again waited 7 to 8 s, and the next 6 s gave only 40 to 88 a second to 64 clients.

@@ -7,7 +7,7 @@ A day of 1.5 billion series is also about 3 TB, and that export was one object o
 
 ## What was chosen
 
-A worker reads one shard's day as any query does, from two replicas, and uploads it as a [day file](../docs/formats.md#backups). Tallies, which replicas remember, say which shards' days have changed.
+A worker reads one shard's day as any query does, from two replicas, and uploads it as a [day file](../docs/backup.md). Tallies, which replicas remember, say which shards' days have changed.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|

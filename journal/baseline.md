@@ -14,4 +14,4 @@ The first run of that job was on `fb8c144`, a few minutes earlier. Its 2,841 pro
 | 213 s | 9.1 | 24.8, 8.7, 3.6, 2.7, 5.1 | 10, 19, 84, 629 |
 
 The baseline already has the witness, switching and growing windows. They shape the protocol, so adding them later would have meant writing the
-leaf twice. [Performance](../docs/performance.md#the-nightly-export) times it against the current commit on an idle machine.
+leaf twice. [Performance](figures-of-earlier-releases.md#the-nightly-export) times it against the current commit on an idle machine.

@@ -13,7 +13,7 @@ cost, and a nanosecond a sample is 43 CPU-seconds. An earlier experiment, on dat
 | the same, then zstd | 1.47 | 10.9 | 2.5 |
 
 So the codec is the decimal one, with no general compressor. Arrow's Go library has ALP, but in a package that
-can't be imported. The format is in [docs/chunk-format.md](../docs/chunk-format.md).
+can't be imported. The format is in [docs/formats.md#native](../docs/formats.md#native).
 
 ## What real data added
 

@@ -1,5 +1,7 @@
 # Half lines, even seals and a quicker replay
 
+Its open question about long waits is answered in [A follower that seals](a-follower-that-seals.md).
+
 **Problem.** [A series fitted into 300 bytes](a-series-in-300-bytes.md), but such a node held writes for 6 to 9 s during a burst, and got eight times dearer a little below that size.
 Nobody had restarted a shard of 20 million series with a full memtable, or run a machine's whole load. Late samples cost 0.77 of the last release's CPU.
 

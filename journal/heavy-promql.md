@@ -74,7 +74,7 @@ Three runs each, in turn. The ratios are of the medians. The rows from the fifth
 | `quantile by (region)`, step 5m | 0.73 | 0.55 | 0.43 | **0.8** |
 
 On this processor 94bc2de8 was already at 0.8 to 1.4, so a part of the distance from 0.5 to 1.0 is the machine's or the peer's version.
-With 8 shards and 8 leaves on those six cores, and half the series, [the ratios are lower](../docs/performance.md#promql): 2.2 for Rate, and 2.0 for Hourly.
+With 8 shards and 8 leaves on those six cores, and half the series, [the ratios are lower](figures-of-earlier-releases.md#promql): 2.2 for Rate, and 2.0 for Hourly.
 The data has no day before, whose last chunks Rate and Hourly would still cut.
 
 ## What stands in the way

@@ -5,7 +5,7 @@ Each fix had added a rule by which replicas *inferred* which of two disks was th
 returned, all writes waited, while the status showed a quorum.
 
 **Choice.** Record the fact. A shard's line of commits has a random id, its *history*. A [small replicated map](a-map-that-outlasts-old-disks.md) says which is current. Ids are compared only for equality.
-One step, the *reseed*, begins a new history, and serves all three cases: the pair that has lost a member, the override, and the override of damage. [Replication](../docs/replication.md#reseeds) has the steps.
+One step, the *reseed*, begins a new history, and serves all three cases: the pair that has lost a member, the override, and the override of damage. [Replication](../docs/replication.md#which-log-is-this) has the steps.
 
 ## What each design is worth
 

@@ -1,4 +1,4 @@
-Replaced by [Plans in one pass](plans-in-one-pass.md) in how ranges are weighed and estimates are sampled: each now reads one [thinned stream](../docs/formats.md#getpost-apiv1exportsurvey) in place of many probes, and `--parallel` cuts by work. The rest holds.
+Replaced by [Plans in one pass](plans-in-one-pass.md) in how ranges are weighed and estimates are sampled: each now reads one [thinned stream](../docs/formats.md#other-paths) in place of many probes, and `--parallel` cuts by work. The rest holds.
 
 # Borders for parallel exports, and estimates
 

@@ -1,7 +1,7 @@
 # Stuck frames and slow links
 
 [The first runs on a real network](what-a-real-network-showed.md) left three things unexplained or unmet. One root filled only 68% of the fastest links, pauses reached 1.8 s,
-and the slowest of eight links set the time. We went back with 8 roots, 8 clients and 24 machines for the tree. [Performance](../docs/performance.md#on-separate-machines) has the results.
+and the slowest of eight links set the time. We went back with 8 roots, 8 clients and 24 machines for the tree. [Performance](figures-of-earlier-releases.md#on-separate-machines) has the results.
 
 ## The 68% was the wrong yardstick
 

@@ -77,4 +77,4 @@ Choosing the placers among 2,400 machines takes 6.5 ms once a second, where it t
 ## What is left
 
 - Across a cut link, the first placer is in one of the two sites, and takes the other for dark. A dead machine there is not replaced until the link is back. A first placer in the third site would see both.
-- The 13.9 s have not been taken apart. A round that began without a quorum asks each placer only once, and may wait 10 s, which is probably most of it.
+- The 13.9 s were [taken apart later](a-site-that-stands-in.md).

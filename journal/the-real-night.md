@@ -3,7 +3,7 @@ Replaced by [Exports yield](exports-yield.md) in its last section, which had no 
 # The real night
 
 The headline export read generated series, and the write figures came from 2 shards. So we wrote 30 million series for a whole day into 800 shards, on 200 cores, and exported them.
-[Performance](../docs/performance.md#the-real-night) has the last attempt's figures. Time ran 50 times as fast as Kestrel's, on a fiftieth of its series.
+[Performance](figures-of-earlier-releases.md#the-real-night) has the last attempt's figures. Time ran 50 times as fast as Kestrel's, on a fiftieth of its series.
 
 ## Four attempts
 

@@ -1,7 +1,7 @@
 # The true night
 
 **Problem.** The published night of 12 s came from nodes that held only the export. With 1.5 billion stored series in one segment a replica, and a day of UTC, commit fd531f7c took 17 to 21 s, and 34 to 45 beside writes.
-Nobody had run Oslo's day on files as live writes leave them. [Performance](../docs/performance.md#the-true-night) has the shape and the main figures.
+Nobody had run Oslo's day on files as live writes leave them. [Performance](figures-of-earlier-releases.md#the-true-night) has the shape and the main figures.
 
 ## Questions for a fleet of the full size
 

@@ -13,7 +13,7 @@ A fleet of 12 machines rehearses the scripts first. A last one, of thin shards, 
 
 ## Method
 
-[Performance](../docs/performance.md#the-true-night) has the shape. All 219 machines had AVX-512. The run took 45 minutes and 621 core-hours, and the rehearsal 3. The new code was commit d25a2d1f, with `heal_after` at 90 s.
+[Performance](figures-of-earlier-releases.md#the-true-night) has the shape. All 219 machines had AVX-512. The run took 45 minutes and 621 core-hours, and the rehearsal 3. The new code was commit d25a2d1f, with `heal_after` at 90 s.
 
 A replica that has been upgraded cannot go back, and two loads do not fit the disks. So the loaded segments and tables were shared by hard links, and each version kept its own log and manifest.
 A turn starts one version, waits for the scrub that follows a start, and stops it again. The old code's senders began at once after its start, with a ramp of 30 s. The new code's had no ramp.

@@ -32,6 +32,18 @@ A first draft asked about empty columns in Parquet too. A test with an all-null 
 
 Release 94bc2de8 wrote hourly sums in the same bytes as a raw export of a meter that had reported those values on the hour. So no rule can tell them apart by the file. But sums do harm only beside the samples that they came from, and those are in the cluster.
 
-The first idea was to refuse an unmarked export if the cluster has other samples of its series in its range. That would stop raw exports that fill gaps, and miss a lone sum, whose range is one instant. What was built (`importer/unmarked.go`) uses that computed values lie on steps. It finds the coarsest grid of all the export's times, and refuses if a series has a saved sample off that grid, within a step of the series' range, unless the cluster has all of the series' values already. Raw samples with uneven times need no query at all, and an empty target needs one listing.
+The first idea was to refuse an unmarked export if the cluster has other samples of its series in its range. That would stop raw exports that fill gaps, and miss a lone sum, whose range is one instant. What was built (`importer/unmarked.go`) uses that computed values lie on steps. It finds the coarsest grid of all the export's times, and refuses if a series has a saved sample off that grid, within a step of the series' range, unless the cluster has all of the series' values already. Raw samples with uneven milliseconds need no query at all, and an empty target needs one listing.
 
-An old export still passes if the cluster lacks its samples, where it has nothing to count beside, or if all the saved samples lie on its steps. I had thought the second harmless, since other values would conflict. The tester showed that it is not: `--step 1m --lookback 16m` over readings on the quarter hour turned 96 samples into 1,440. That stays a known issue. It has the same bytes as a raw export that fills gaps, but its new samples all repeat the saved one before them, which a further check could ask about. `--unchecked`, and a token that may not read, skip the check. A raw export with one single time, within a day of other saved samples of its series, now needs `--as-raw`.
+I had thought an export harmless if all the saved samples lie on its steps, since other values would conflict. The tester showed that it is not: `--step 1m --lookback 16m` over readings on the quarter hour turned 96 samples into 1,440. Steps of a second or less were not checked at all. Nor was Parquet, the default format, which without its manifest comes in only by `--unchecked` or as a lone part.
+
+| Option | Result |
+|---|---|
+| Mark raw exports too, and refuse whatever has no mark | It leaves no doubt. But in `ndjson` the mark would change every line or the trailer, which users' scripts compare with `sluice reference`. And each raw pipe from an earlier release would need a flag. |
+| Refuse any unmarked export that adds to a saved series | A pipe that was interrupted could not simply be run again. |
+| Refuse if one series only repeats its saved samples | Any idle meter would stop a raw export that fills a gap. |
+| Refuse if all that the export adds are such repeats | Built, and broken by the tester within minutes. One reading deleted since the export let all of it in, and the second day of a steady breaker was refused. |
+| **Refuse if most intervals between saved samples are filled with repeats** | Built. A step without `--agg` is by definition the sample before it, so fine steps fill nearly every interval. A raw export fills few, and a later day none. |
+
+The price is a second reading of an export without a manifest, if the cluster has samples in its range. A raw export needs `--as-raw` if it is steady and finer than the saved samples, or has a single time within a day of other saved samples.
+
+This is still an inference, and it leaves [a known issue](bugs/sums-without-a-manifest-pass-for-raw-samples.md): steps that are as long as the readings' interval fill their gaps with repeats, just as a raw export of a steady series would. Steps whose samples the cluster lacks pass too. `--unchecked` on formats other than Parquet, and a token that may not read, skip the checks. Only the first option ends all that, and it needs a new version of the `ndjson` format.

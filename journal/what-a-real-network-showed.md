@@ -2,7 +2,7 @@ Replaced by [Stuck frames and slow links](stuck-frames-and-slow-links.md) and [W
 
 # What a real network showed
 
-The full tree ran on 40 machines at the first attempt, and at the rate of the client's link. [Performance](../docs/performance.md#on-separate-machines) has
+The full tree ran on 40 machines at the first attempt, and at the rate of the client's link. [Performance](figures-of-earlier-releases.md#on-separate-machines) has
 the figures. Two findings have their own entries: [unequal parts](splitting-an-export.md#bytes-not-series) and
 [the links of a write](a-fleet-ten-times-as-large.md#what-working-this-out-found).
 

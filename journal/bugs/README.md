@@ -1,11 +1,12 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 33 are open in whole or in part, and 975 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 35 are open in whole or in part, and 987 are fixed or closed.
 
 ## Open
 
 - [A map that forgets a fresh record](a-map-that-forgets-a-fresh-record.md) (loss)
 - [Sums without a manifest pass for raw samples](sums-without-a-manifest-pass-for-raw-samples.md) (wrong answer)
+- [The offset of a range's end reaches across a change of the clocks](the-offset-of-an-end-reaches-across-a-change.md) (wrong answer)
 - [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
 - [A follower whose seals fail confirms more than a full disk lets it apply](a-follower-whose-seals-fail-confirms-too-much.md) (hang)
 - [A full disk keeps the segment of a deleted replacement](a-full-disk-keeps-a-deleted-replacement.md) (hang)
@@ -13,6 +14,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A new voter that the map never heard of](a-new-voter-that-the-map-never-heard-of.md) (hang)
 - [A read error at a start can set sound logs aside](a-lasting-read-error-sets-sound-logs-aside.md) (hang)
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
+- [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
 - [An override right after another can lose its seed](an-override-right-after-another-can-lose-its-seed.md) (hang)
 - [Failures that nobody has explained yet](failures-that-nobody-has-explained.md) (hang)
 - [nginx stays with a frozen root](nginx-stays-with-a-frozen-root.md) (hang)
@@ -26,16 +28,16 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A longer path passes for a queue](a-longer-path-passes-for-a-queue.md) (promise)
 - [A lost last block in two logs stops the shard](a-lost-last-block-in-two-logs-stops-the-shard.md) (promise)
 - [A rebuilt map reports a loss in a whole shard](a-rebuilt-map-reports-a-loss-in-a-whole-shard.md) (promise)
-- [A returning site stalls the shard of the map's placers](a-returning-site-stalls-the-placers-shard.md) (promise)
 - [A row of splits keeps senders behind](a-row-of-splits-keeps-senders-behind.md) (promise)
 - [A split on slow disks fails writes](a-split-on-slow-disks-fails-writes.md) (promise)
+- [A trickle of handovers slows all writes](a-trickle-of-handovers-slows-all-writes.md) (promise)
 - [An old disk can be kept for nothing](an-old-disk-can-be-kept-for-nothing.md) (promise)
 - [Cancellation and memory have remaining gaps](cancellation-and-memory-have-remaining-gaps.md) (promise)
 - [One late ping keeps a slow leader](one-late-ping-keeps-a-slow-leader.md) (promise)
-- [Shards wait 16 s if a site returns just after another has died](a-round-from-before-a-sites-return-holds-up-the-map.md) (promise)
 - [Short stalls and stray files remain](short-stalls-and-stray-files-remain.md) (promise)
 - [Small frames overfill a slow link](small-frames-overfill-a-slow-link.md) (promise)
 - [Some bulk work still delays writes](some-bulk-work-still-delays-writes.md) (promise)
+- [The first crowd of small queries is slow](the-first-crowd-of-small-queries-is-slow.md) (promise)
 - [Too few spares leave a shard weaker](too-few-spares-leave-a-shard-weaker.md) (promise)
 
 ## Fixed
@@ -197,6 +199,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [One lost file kept sound ones out of a restore](one-lost-file-took-sound-ones-along.md)
 - [One passing refusal of the store lost the new export and the earlier one](one-refusal-lost-both-exports.md)
 - [One shard's retention cutoff cut a backup short for all shards](one-shards-cutoff-cut-a-backup.md)
+- [Ranges that overlap were taken for offsets](ranges-that-overlap-were-taken-for-offsets.md)
 - [Replaced disks forgot an override of damage, and a restore took it for a deletion](replaced-disks-forgot-an-override-of-damage.md)
 - [Replaced disks hid a second upgrade from a restore](replaced-disks-hid-a-second-upgrade.md)
 - [Restarts hide a rollback from a restore](restarts-hide-a-rollback-from-a-restore.md)
@@ -326,6 +329,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A refresh doubled or dropped a sample that a resumed export had misfiled](a-refresh-trusted-a-misfiled-range.md)
 - [A refreshed night recorded no removal](a-refreshed-night-records-no-removal.md)
 - [A region's export passed for the whole](a-regions-export-passed-for-the-whole.md)
+- [A register's code was taken for a range of times](a-registers-code-was-taken-for-a-range.md)
 - [A renamed label column became readings](a-renamed-label-column-became-readings.md)
 - [A repeated write outlasts an override of damage on one replica](a-repeated-write-outlasts-an-override-of-damage-on-one-replica.md)
 - [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md)
@@ -345,6 +349,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A row of units replaced the header](a-row-of-units-replaced-the-header.md)
 - [A run that found a night fresh left an older run to publish deleted readings](a-fresh-verdict-left-an-older-run-to-publish.md)
 - [A salvage of lost keys saved a value that had been refused](lost-keys-let-a-refused-value-in.md)
+- [A salvage saved a refused value, after it had given up the saved one](a-salvage-judged-a-run-by-more-files.md)
 - [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md)
 - [A second column for the repeated hour was dropped](a-second-column-for-the-repeated-hour-was-dropped.md)
 - [A second settlement counted twice](a-second-settlement-counted-twice.md)
@@ -359,6 +364,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A time after a dash, and a folder of a day, were dropped](a-time-after-a-dash-was-dropped.md)
 - [A time of day written in 1899 overruled the column of dates](a-placeholder-day-overruled-the-dates.md)
 - [A zone in the row of units was dropped](a-zone-in-the-row-of-units-was-dropped.md)
+- [A zone with a reversed sign was read as an offset](a-zone-with-a-reversed-sign-was-read-as-an-offset.md)
 - [After a move to more shards, a restore brought back what was deleted since](a-restore-after-a-move-brought-deletions-back.md)
 - [After an override had adopted a mended store, a merge changed a saved value](a-merge-after-an-override-changed-a-saved-value.md)
 - [After an override, a merge can change a value that a mend did not see](a-merge-after-an-override-can-change-a-value-that-a-mend-did-not-see.md)
@@ -369,6 +375,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export of sums went in among the raw samples](an-export-of-sums-went-in-among-raw-samples.md)
 - [An id for each row made a series of each sample](a-row-id-made-a-series-of-each-sample.md)
 - [An import that stopped left wrong samples](a-stopped-import-left-wrong-samples.md)
+- [An index that pandas had only described was lost](an-index-of-pandas-was-lost.md)
 - [An odd sample showed for 30 s after a replica had returned](an-odd-sample-showed-after-a-replica-returned.md)
 - [An offset of 389 days left the calendar](a-long-offset-left-the-calendar.md)
 - [An old disk mended a peer with samples that had been given up](an-old-disk-mended-a-peer-with-what-was-given-up.md)
@@ -452,10 +459,12 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The column `0100` was read as hour 100](column-0100-was-hour-100.md)
 - [The days of typed instants were those of UTC](typed-instants-had-the-days-of-utc.md)
 - [The empty rows of an outage hid the numbers of devices](an-outages-rows-hid-the-numbers-of-devices.md)
+- [The end of a range was dropped, with its zone or its p.m.](the-end-of-a-range-was-dropped-with-its-zone.md)
 - [The estimate for Parquet was about 15% too high](the-estimate-for-parquet-was-too-high.md)
 - [The Go client exported nothing for a Query without a range](a-go-query-without-a-range-exported-nothing.md)
 - [The Go client stopped a write at its first refused sample](the-go-client-stopped-at-a-refused-sample.md)
 - [The Go client's days began at 00:43 if a query had no start](the-go-clients-days-began-at-odd-times.md)
+- [The last release could add a day to a table of months](a-day-went-into-a-table-of-months.md)
 - [The manual's exports shared a folder](the-manuals-exports-shared-a-folder.md)
 - [The manual's query for a pair of senders overstated energy](the-query-for-a-pair-overstated-energy.md)
 - [The manual's query for energy gave 0.75 kWh for an hour of 1 kW](the-manuals-energy-was-too-low.md)
@@ -473,6 +482,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Two histories of a shard used the same terms, and passed for each other](forked-logs-passed-for-each-other.md)
 - [Two mends and a merge undid a replacement](two-mends-and-a-merge-undid-a-replacement.md)
 - [Two old backups that agreed brought back what a third showed as deleted](two-old-backups-outvoted-a-third.md)
+- [Two rows of one time passed for the clocks' step back](a-tie-passed-for-the-step-back.md)
 - [Verify joined parts from both sides of a move of the cutoff](verify-joined-parts-across-a-cutoff.md)
 - [Verify passed a folder from which pandas read every row twice](verify-passed-a-folder-with-extra-rows.md)
 - [Verify passed a split job of which one part existed](verify-passed-a-job-with-one-part.md)
@@ -606,7 +616,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
 - [A shard that was down failed exports that did not read it](a-down-shard-failed-exports-that-did-not-read-it.md)
 - [A site that has just returned stands in slowly](a-site-that-has-just-returned-stands-in-slowly.md)
-- [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md)
 - [A slow log set its node's pace](a-slow-log-set-its-nodes-pace.md)
 - [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
 - [A spare on a full disk exited when it was given a seat](a-spare-on-a-full-disk-exited.md)
@@ -813,6 +822,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A restore that could not attach saved nothing](a-restore-that-could-not-attach-saved-nothing.md)
 - [A restore's read-back is too broad](a-restores-read-back-is-too-broad.md)
 - [A resumed export of steps named a cutoff that it did not use](a-resumed-export-named-the-wrong-cutoff.md)
+- [A returning site stalls the shard of the map's placers](a-returning-site-stalls-the-placers-shard.md)
 - [A root that computed without output could not be cancelled](a-root-without-output-could-not-be-cancelled.md)
 - [A root that is partly cut off has the last word on a shard](a-partly-cut-off-root-has-the-last-word.md)
 - [A root that is the only node to run names no missing shard](the-only-node-that-runs-names-no-missing-shard.md)
@@ -833,6 +843,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A small correction read a whole region](a-small-correction-read-a-whole-region.md)
 - [A small query with many selectors is refused by a full server](a-small-query-with-many-selectors-waits-on-a-full-server.md)
 - [A sort by labels below a function outlived its client](a-sort-by-labels-below-a-function-outlived-its-client.md)
+- [A stand-in made every replica replay its log](a-stand-in-made-every-replica-replay-its-log.md)
 - [A start looked for each archived day in turn](a-start-looked-for-each-archived-day-in-turn.md)
 - [A storage node's address cannot be changed by a rolling restart](a-replicas-address-cannot-change-in-a-rolling-restart.md)
 - [A store that throttled failed reads of archived days](a-throttling-store-failed-archived-reads.md)
@@ -841,6 +852,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A sudden herd delays probes](a-sudden-herd-delays-probes.md)
 - [A table could not regain a lost file](a-table-could-not-regain-a-lost-file.md)
 - [A table of pages, the newest first, needs a flag](pages-that-are-newest-first-need-a-flag.md)
+- [A table with semicolons was cut at its commas](a-semicolon-table-was-cut-at-its-commas.md)
 - [A task with long keys passed the limit on parameters](a-task-with-long-keys-was-too-large.md)
 - [A task's message kept its polls out](a-tasks-message-kept-its-polls-out.md)
 - [A thawed root overrides a whole shard](a-thawed-root-overrides-a-whole-shard.md)
@@ -877,6 +889,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An override exited with 0 beside a shard that it had refused](an-override-succeeded-beside-a-refused-shard.md)
 - [An override gives up beside the map that it has rebuilt](an-override-gives-up-beside-its-rebuilt-map.md)
 - [An override of damage raised a false SluiceReplicasDiffer](an-override-of-damage-raised-a-false-difference.md)
+- [An override took a refusal for silence, and left a shard down](an-override-took-a-refusal-for-silence.md)
 - [An overtaken and killed job left files in a table](an-overtaken-job-left-files-in-a-table.md)
 - [An unfinished `native` export of the first two releases could not be resumed](an-old-native-checkpoint-matched-no-flags.md)
 - [An upgrade keeps needless copies](an-upgrade-keeps-needless-copies.md)
@@ -943,6 +956,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Runs that failed kept an export's saved work from ever growing too old](failed-runs-kept-old-work-young.md)
 - [Scattered differences cost a round trip each](scattered-differences-cost-a-round-trip-each.md)
 - [Senders were blamed for the server's delay](senders-were-blamed-for-the-servers-delay.md)
+- [Shards wait 16 s if a site returns just after another has died](a-round-from-before-a-sites-return-holds-up-the-map.md)
 - [Six messages misled their readers](six-messages-misled.md)
 - [Slow readers filled the leaves, and small queries were refused](slow-readers-on-the-leaves-shut-out-small-queries.md)
 - [Slow readers of an archived day held up a late write](slow-readers-held-up-a-late-write.md)

@@ -10,6 +10,6 @@
 
 **Fix.** When the fenced replica answers, the leader first greets the third, and appends the lift only once that has answered. It costs a lift one round trip.
 On a machine with a load of 200, the first case still failed in 3 of 20 runs, probably because the signal that paused B took effect late. With 0.7 s between that and C's return, it passed 24 of 24.
-If B dies within that round trip, A and C now both freeze, show that their logs are equal, and [reseed](../../docs/replication.md#reseeds) the shard as a pair. C must have recovered before B died.
+If B dies within that round trip, A and C now both freeze, show that their logs are equal, and [reseed](../../docs/replication.md#which-log-is-this) the shard as a pair. C must have recovered before B died.
 
 **Test.** The scripts `fencer_silent` and `stand_in_while_adding` in `internal/storage/replica/raft`, and `TestAFencedReplicaRestartsAfterTheThirdHasDiedInTheLift` in `internal/storage/replica`.

@@ -1,6 +1,6 @@
 # A map that forgets a fresh record
 
-**Class:** loss. **State:** three cases are fixed, and one that loses nothing is open. Commit 94bc2de8 has all four.
+**Class:** loss. **State:** a rare case of the first loss is open, and so is a hang. Commit 94bc2de8 has all four.
 
 **Found by** the simulations of healing and growth, once they [replayed](../simulations-that-replay.md), and mostly with `-often putMapBack`.
 
@@ -17,3 +17,7 @@ That is beyond the assumption of one bad disk among the placers. But an override
 **Why the last stays open.** To the map, such a shard looks just like given-up replicas that have gone on beside the true ones, and following those [once gave up all of a shard's data](../spares-and-learners.md).
 Lowering the layout's position when a roster of the old history names exactly the layout's nodes would be safe as far as we can see, but a drain's fence is often never reported, so it would seldom apply.
 Reads and writes go on while two of the layout's nodes are voters. Another override of that shard should end it, since a reseed's seats always hold; we have not tried that.
+
+**What is left of the first.** CI showed that `TestAnOverrideKeepsTheWritesOfAStandInThatTheMapHasForgotten` fails by chance. It then failed 1 of 172 runs at commit cb4f9845, and 16 of 527 at the end. In 364 runs that noted it, the test failed exactly when the layout no longer seated the spare at the time of the override.
+In those traces the map, having gone back, cancels the spare's copy. No layout or log then names the spare, so the override does not ask it, and its disk goes to `overridden` with the only copy of a write. That takes two lost disks of the shard as well.
+An override could ask every spare whether it holds the shard. We left the test as it is, since the fault is the system's.

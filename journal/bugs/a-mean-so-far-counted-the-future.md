@@ -8,6 +8,8 @@
 
 **Cause.** A sample held until the end of the range, which for the other aggregates may lie in the future without harm.
 
-**Fix.** With `twa`, the command ends `today` and `this` at the present, and the manifest records that end. A server that used its own clock would give another answer at each resumption, and `--if-changed` would keep a half month for good, since no sample had changed. A range that the user ends in the future is kept, since forecasts lie there, and gets a warning.
+**Fix.** The range of `twa` ends at the present at the latest, and one that begins later is refused. The command and the Go client fix that end before their first request, so all ranges, tasks and retries agree on it, and the manifest records it. A later run has a later end, so `--if-changed` writes it again although no sample has changed, and `--resume` starts again. The server applies the same rule to plain HTTP.
 
-**Test.** `TestTheMeanSoFarCountsNoTimeThatHasNotCome` in `internal/dev/e2e/planners`.
+The first fix did this only for `today` and `this`. It kept an explicit end, since forecasts lie in the future, and printed a warning, which left `--all-time`, HTTP and the Go client wrong. A rule for each series, by which samples from the future hold and others don't, would bring the fault back for any meter whose clock is a second fast. Forecasts come at even steps, so `avg` serves them.
+
+**Test.** `TestTheMeanSoFarCountsNoTimeThatHasNotCome` and `TestATimeWeightedMeanEndsAtThePresent` in `internal/dev/e2e/planners`.

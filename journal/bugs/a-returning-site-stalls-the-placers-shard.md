@@ -1,14 +1,13 @@
 # A returning site stalls the shard of the map's placers
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
-**Found by** [a run on 24 machines](../a-storm-on-24-machines.md), with 2,745 storage nodes of 192 MiB.
+**Found by** [runs on 24 machines](../a-storm-on-24-machines.md), with 2,745 storage nodes of 192 MiB.
 
-**How it showed.** When the 915 storage nodes of one site started together, writes waited for up to 10.6 s, and got 503 for shard 0. After a blackout, the 800 shards needed about 100 s to get through the map. Nothing was lost.
+**How it showed.** When the 915 storage nodes of one site started together, writes waited for up to 10.6 s, and got 503 for shard 0. After a blackout, the 800 shards needed about 100 s to get through the map. With the lead site silent, the map mostly had no quorum, and `sluice override --all` gave up after a minute. Nothing was lost.
 
-**Cause.** Every node that starts asks the first placer, and then the second. The placers are taken from as few shards as possible, so those two were the remaining replicas of shard 0, and neither answered a handshake within 5 s. Every write has a sample for that shard.
-In a later profile of such a return, half of the first placer's CPU went to handshakes that it had dialled itself. We first took those for canvasses. More likely they are healing's calls to the 800 fenced replicas and to the spares, of whose links such a node keeps only 307. Making room for those also closed its idle links to its fellow replicas and placers, which then had to be dialled again, behind the crowd.
+**Cause.** Every node that started asked the first placer, which is a replica of shard 0, and then the others, whose rounds overtook each other. Healing's calls to the 800 fenced replicas also closed that placer's links to its fellows. [The journal](../a-crowd-at-the-map.md) has all causes.
 
-**Fix.** A node now keeps its links to its fellows. No fleet has run since, so we do not know whether that is enough. Placers on spares would keep the map's load away from writes. With 1 GiB for the first three placers, a return cost no request an error, and with [80 large shards](../../docs/deploying.md#sizing) the crowd is a tenth as large.
+**Fix.** A node keeps its links to its fellows, which ended the 503s on the next fleet. In a large cluster, nodes now ask a placer of their own site, which forwards their requests in batches. On [the fleet after that](../a-storm-on-24-machines.md#the-fourth-run), one override ended the blackout.
 
-**Test.** `TestCallsToManyNodesDoNotPushOutTheLinkToAFavoredOne` in `internal/link/transport`. Nothing repeats the whole case, since the simulations have no model of a handshake's CPU.
+**Test.** `TestCallsToManyNodesDoNotPushOutTheLinkToAFavoredOne` in `internal/link/transport`, those of `forward_test.go` and `TestARoundThatIsOvertakenKeepsItsLongSearch` in `internal/storage/placer`, `TestTheSchedulerCallsFewReplicasOfASiteThatHasReturned` in `heal`, and `TestASurveyOfManyShardsWaitsForADarkSiteOnce` in `override`. None has a model of a handshake's CPU.

@@ -1,6 +1,6 @@
 # A slow link beside a fence stops writes
 
-**Class:** hang. **State:** fixed: writes no longer stand for as long as the link is slow. They still pause for one reseed, which takes many seconds on slow disks.
+**Class:** hang. **State:** open on a busy machine, and otherwise fixed: writes no longer stand for as long as the link is slow. They still pause for one reseed, which takes many seconds on slow disks.
 
 **Found by** a model that stressed the store with shaped links. A fleet had shown a like stall.
 
@@ -54,5 +54,7 @@ We tried letting a leader's wait run on while its last call is unanswered. The t
 | 0.9 s | 0.3 s, every replica's | 5, 6, 6 and 13 s | 5, 13, 16 and 17 s |
 
 The change ends the first cause. We first left it out because it also reseeds where waiting would have been quicker, and the second cause makes that costly. It is now in: a pause that ends is better than one that lasts as long as the link is slow, and links between sites make that likely. The table is from the first trial, and was not measured again.
+
+**What is left.** In the last check of the seventh release, on a busy machine, 2 of 7 trials stood for 13 and 20 s. We have no logs of them, and no test repeats it.
 
 **Test.** `TestASlowLinkBesideAFenceAndASlowDiskStopsNoWrites` showed the leader that never reseeds. The earlier fixes have `TestASlowLinkBesideAFenceHoldsUpNoWrite` and `TestAPairsLeaderOnASlowLinkGivesWayToTheReplicaThatIsBack` in `internal/storage/replica`, on ten seeds; `TestARoundThatIsOvertakenWaitsForNoSlowMember` in `internal/storage/placer/register`; the scripts `slow_link` in `leadership` and `retract` in `raft`.

@@ -12,6 +12,8 @@ Each was seen once, on real processes.
 - In one run of the end-to-end tests at a load of 350, a storage node ended with no line in its log (`TestAnAnswerThatIsUnderWayAtMidnightEndsAsItBegan`), and a cancelled export sent one finished file again (`TestAnOperatorSeesTheJobAndCancelsIt`).
 - `TestPageInBrowser` once waited 30 s in vain for the page's refresh, under the race detector at a load of 270. We suspect a starved browser, but have not shown that. CI now runs it once, unchanged, and not a second time with the detector.
 - In another such run, an override of three empty disks exited with 1 (`TestAnAcknowledgedLossIsNoLongerNamed`). Nodes stood still for seconds. The reasons were on standard output, which the tests now print.
+- At a load of 550, `TestASmallReplicaCatchesUpWithManyLongDeletions` ran out of time while its replica was still applying the log. `TestAWorkerIsKilledOrFrozenAtEveryPart` found the task not on the worker that it was about to kill. The driver had probably taken that starved worker for silent, and moved the task.
+- At a load of 140 to 250, `TestAKilledExportIsFreedBehindAnyRoot` found that one replica still held memory 4 s after an in-cluster export's client was killed and its root frozen. The worker had ended its task at once. It may be one of [the gaps behind frozen servers](cancellation-and-memory-have-remaining-gaps.md). 76 repeats passed.
 
 **Cause.** Unknown. **Fix.** None yet. **Test.** None is expected to fail.
 
@@ -20,8 +22,8 @@ Each was seen once, on real processes.
 Earlier long runs had 12 failures in 97,000 schedules of healing and growth, and one more that lost a write after the map had gone back. Their traces are gone, and their seeds now name other schedules, so those very runs cannot be explained.
 Instead we made the simulations [replay exactly](../simulations-that-replay.md), ran them again, and read every failure. "Often" means `-often putMapBack`, with which the map goes back several times in every schedule.
 
-These are the failures, and the schedules that ran. We wanted 100,000 of each kind, which takes about 30 core-hours, and had the CPU for 60,650 in all.
-[The manual](../../docs/replication.md#checking-it) has the commands. Seeds from 100,000 on are unused, but for those from 1,000,000 to 1,030,000.
+These are the failures, and the schedules that ran. We wanted 100,000 of each kind, which takes about 30 core-hours, and had the CPU for 102,650 of all kinds together.
+[The manual](../running-the-long-tests.md#replicas) has the commands. Seeds from 500,000 on are unused, but for those from 1,000,000 to 1,030,000.
 
 | Code | Healing | Growth | Healing, often | Growth, often | One shard |
 |---|---|---|---|---|---|
@@ -29,6 +31,8 @@ These are the failures, and the schedules that ran. We wanted 100,000 of each ki
 | 5ffbccf2, before the fixes | 0 of 4,850 | 1 of 7,950 | 6 of 2,450 | 1 of 4,500 | Not run |
 | Three later commits, with most of them | 2 of 6,700 | 1 of 11,050 | 2 of 3,950 | 0 of 2,750 | 0 of 1,650 |
 | a32480fe, with all of them | 0 of 1,000 | 0 of 1,750 | Not run | Not run | 0 of 750 |
+| cb4f9845, seeds from 200,000 and from 300,000 | 2 of 15,000 | 0 of 19,000 | Not run | Not run | Not run |
+| d6d89eaa, seeds from 400,000 | 0 of 3,000 | 0 of 5,000 | Not run | Not run | Not run |
 
 | Seeds | How it ended | Cause | Outcome |
 |---|---|---|---|
@@ -39,6 +43,8 @@ These are the failures, and the schedules that ran. We wanted 100,000 of each ki
 | Growth 5783, on both runtimes, and healing 1000003, often | A shard was never whole. | The map forgot a cut, or a learner's history. | [Fixed](a-map-that-forgets-a-fresh-record.md). |
 | Healing 1002116, often | A retired node never left. | The layout kept an override that the map had forgotten. | [Open](a-map-that-forgets-a-fresh-record.md). |
 | Healing 30474 and 31767 | A shard took no writes. | A new voter lost its disk before the map had heard of it. | [The first is fixed, and the second is open](a-new-voter-that-the-map-never-heard-of.md). |
+| Healing 302869 at commit cb4f9845 | A shard took no writes. | Its leader logged the addition of a spare, and crashed before that was committed. The spare's disk went back, and the map cancelled the copy and gave that node another shard. The former leader waited for it, and the override refused, since it ran. | [Open, and known](a-new-voter-that-the-map-never-heard-of.md). |
+| Healing 303082 at the same commit | Damage was never mended. | One of a pair crashed, and the other, which was damaged, had a spare stand in. The map then forgot that. The override kept the longer history, and the replica that had crashed gave up its store for a damaged copy. | Probably [a store that was set aside](stores-that-were-set-aside-mend-no-peer.md) has the samples. We read the trace, but did not check that store. |
 | One shard, 1718 at commit 94bc2de8 | A server never wrote again. | It stayed with a deposed leader. | [Fixed](a-deposed-leader-that-is-busy-keeps-its-writers.md). |
 
 No schedule lost a write without an override that had accepted a loss. The first two rows are both a lost write after the map had gone back, and the old failure was probably one of them. The old seed 2020646, whose retired node never left, matches 1002116. Neither can be proven.

@@ -1,6 +1,6 @@
 # Sums without a manifest pass for raw samples
 
-**Class:** wrong answer. **State:** open for earlier releases' steps that are finer than the saved samples, and otherwise fixed.
+**Class:** wrong answer. **State:** open for earlier releases' steps that only fill gaps, and otherwise fixed.
 
 **Found by** an independent tester (a model). 94bc2de8 has it too.
 
@@ -12,4 +12,4 @@
 
 Two more faults were nearby. With `--unchecked`, a `--label` that the series already had passed for one of their own. And `sluice verify` printed another trailer for a `native` or `arrow` pipe than the export had.
 
-**Test.** `TestComputedValuesWithoutAManifestStayOutToo` in `internal/dev/e2e/planners`, and `TestAPartInABucketSaysThatItsValuesAreComputed` in `internal/dev/e2e/bucket`. `TestComputedValuesOfTheLastReleaseStayOutToo`, beside the first, runs the last release. `TestFineStepsOfTheLastReleaseStayOutToo` is expected to fail.
+**Test.** `TestComputedValuesWithoutAManifestStayOutToo` in `internal/dev/e2e/planners`, and `TestAPartInABucketSaysThatItsValuesAreComputed` in `internal/dev/e2e/bucket`. `TestComputedValuesOfTheLastReleaseStayOutToo`, `TestFineStepsOfTheLastReleaseStayOutToo` and `TestParquetOfTheLastReleaseNeedsNoManifestToStayOut`, beside the first, run the last release. `TestASteadySeriesIsCopiedPieceByPieceWithoutAFlag` guards raw exports. `TestStepsOfTheLastReleaseFillNoGap` is expected to fail.

@@ -9,6 +9,6 @@ After that, the cluster lacked samples that the copies held.
 
 **Cause.** The leaf hands its later layout to the nodes. The override keeps that split, so the new shard begins empty and the old one gives up that half of its series.
 
-**Fix.** [The procedure](../../docs/guarantees.md#procedures) now says not to override in that case, but to stop every node and put the copies in place again. The override itself is unchanged.
+**Fix.** [The procedure](../../docs/recovery.md#go-back-to-copies-of-all-disks) now says not to override in that case, but to stop every node and put the copies in place again. The override itself is unchanged.
 
 **Test.** None, since only the manual has changed.
