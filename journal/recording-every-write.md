@@ -41,10 +41,13 @@ On a disk with very quick syncs, a root with 1,500 requests a second would write
 
 | Option | Outcome |
 |---|---|
-| Refuse writes, or refuse to start | One full disk or one read-only folder would stop senders, to guard against two other faults. The default folder is that of the topology, which is often read-only, so upgrades would fail too. |
-| **Confirm, warn, count and alert** | Chosen. A loss then takes three bad disks. The server retries each second, and so catches up by itself. |
+| Refuse to start | A server that cannot record can still answer queries. |
+| Confirm, warn, count and alert | Chosen at first, so that one full disk would not stop senders to guard against two other faults. But the manual said that a 204 is recorded, and [a tester lost confirmed writes that way](bugs/a-server-confirmed-writes-that-it-could-not-record.md). |
+| **Answer writes with 503** | Chosen. Senders repeat them through another root. The server tries its disk each second, and so comes back by itself. |
 
-A hung disk delays writes once, by 3 s. The limit was 1 s, and counted from the start of the save before the caller's own, so syncs of 0.6 s were enough to confirm a write without its record.
+We had feared that upgrades would fail, since the default folder is that of the topology, which is often read-only. The default now falls back to systemd's state folder, and then to the user's.
+
+A disk counts as hung after 3 s. The limit was 1 s, and counted from the start of the save before the caller's own, so syncs of 0.6 s were enough to confirm a write without its record.
 
 ## Beside the last release
 

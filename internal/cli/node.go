@@ -1,12 +1,10 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -65,7 +63,6 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 				return usagef("%s is a %s node, which `sluice %s` does not run", name, cfg.Self.Role, kind)
 			}
 			cfg.Log, cfg.Version = log.With("node", name), moduleVersion()
-			cfg.StateDir = cmp.Or(cfg.StateDir, filepath.Dir(cfg.TopologyFile))
 			warnOfSharedRack(cfg)
 			return node.Run(cmd.Context(), cfg)
 		},
@@ -81,7 +78,8 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 	flags.DurationVar(&cfg.DrainTimeout, "drain-timeout", node.DefaultDrainTimeout,
 		"how long running exports get to finish after SIGTERM")
 	if kind == "query" {
-		flags.StringVar(&cfg.StateDir, "state-dir", "", "the `folder` in which the server records the writes that it has confirmed (default: that of the topology)")
+		flags.StringVar(&cfg.StateDir, "state-dir", "", "the `folder` in which the server records the writes that it has confirmed\n"+
+			"(default: that of the topology, or if that is read-only, $STATE_DIRECTORY or ~/.local/state/sluice)")
 	}
 	flags.StringVar(&level, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")

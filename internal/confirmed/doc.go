@@ -33,7 +33,7 @@
 //
 // # When the server's own disk fails
 //
-// The record matters only after two disks of one shard have gone bad, so its own failure must not stop writes. If it cannot be
-// read or written, or a sync takes more than 3 s, the server logs a warning, counts the requests, and confirms them anyway.
-// It keeps its floors in memory, and records them as soon as the disk works again.
+// A server that cannot record a change does not confirm it. If a save fails, or a sync takes more than 3 s, the requests that
+// wait for it get an error, and their senders repeat them through another server. Later requests get the error at once, from
+// [Keeper.Admit]. The server goes on answering queries, tries its disk every second, and takes writes again once that works.
 package confirmed

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -101,8 +102,8 @@ func (k *Keeper) Raise(residue series.Residue, saved wire.Position) {
 	}
 }
 
-// Record returns once all floors that were raised before the call are on disk, or the disk has failed. Only then may a client
-// hear that those entries are saved. The only error is that of ctx.
+// Record returns nil once all floors that were raised before the call are on disk. Only then may a client hear that those
+// entries are saved. If the disk has failed, the error is a fault.Unavailable.
 func (k *Keeper) Record(ctx context.Context) error {
 	if k.recorder == nil {
 		return nil
@@ -110,14 +111,27 @@ func (k *Keeper) Record(ctx context.Context) error {
 	k.mu.Lock()
 	version := k.version
 	k.mu.Unlock()
-	isDurable, err := k.recorder.await(ctx, version)
-	if err == nil && !isDurable {
-		k.unrecorded.Add(1)
+	err := k.recorder.await(ctx, version)
+	if err != nil && ctx.Err() == nil {
+		return k.refuse(err)
 	}
 	return err
 }
 
-// Unrecorded returns how many requests the server has confirmed without a record, because its disk had failed or hung.
+// Admit returns the error that Record is bound to return, so that a server whose disk has failed begins no change.
+func (k *Keeper) Admit() error {
+	if err := k.Failure(); err != nil {
+		return k.refuse(err)
+	}
+	return nil
+}
+
+func (k *Keeper) refuse(cause error) error {
+	k.unrecorded.Add(1)
+	return fault.New(fault.Unavailable, "this server cannot record writes in its --state-dir, so send the request to another: %v", cause)
+}
+
+// Unrecorded returns how many requests the server has refused because its disk had failed or hung.
 func (k *Keeper) Unrecorded() int64 { return k.unrecorded.Load() }
 
 // Failure returns why the server cannot record what it confirms, or nil. It is nil again once a save has succeeded.

@@ -43,15 +43,15 @@ type recorder struct {
 	restUntil time.Time
 }
 
-// await reports whether a version has become durable. It gives up if a save of that version fails, or any save is overdue.
-func (r *recorder) await(ctx context.Context, version uint64) (isDurable bool, _ error) {
+// await returns nil once a version is durable. It gives up if a save of that version fails, or any save is overdue.
+func (r *recorder) await(ctx context.Context, version uint64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.wanted = max(r.wanted, version)
 	for r.tried < version {
 		running := r.start()
 		if running.Err() != nil {
-			break
+			return errHung
 		}
 		r.mu.Unlock()
 		select {
@@ -59,10 +59,13 @@ func (r *recorder) await(ctx context.Context, version uint64) (isDurable bool, _
 		case <-ctx.Done():
 		}
 		if r.mu.Lock(); ctx.Err() != nil {
-			return false, ctx.Err()
+			return ctx.Err()
 		}
 	}
-	return r.durable >= version, nil
+	if r.durable < version {
+		return r.lastError
+	}
+	return nil
 }
 
 // failure returns why the floors cannot be saved at present, or nil.
@@ -116,7 +119,7 @@ func (r *recorder) save(running context.Context, end context.CancelFunc) {
 				return
 			}
 		}
-		r.log.Warn("the server confirms writes without recording them, because its disk hangs; check the disk of --state-dir")
+		r.log.Warn("the server refuses writes, because its disk hangs; check the disk of --state-dir")
 		end()
 	}()
 	err := r.write(content)
@@ -128,8 +131,8 @@ func (r *recorder) save(running context.Context, end context.CancelFunc) {
 	r.mu.Unlock()
 
 	if err != nil && !wasFailing {
-		r.log.Warn("the server confirms writes without recording them; give it a folder that it can write with --state-dir", "error", err)
+		r.log.Warn("the server refuses writes, because it cannot record them; give it a folder that it can write with --state-dir", "error", err)
 	} else if err == nil && wasFailing {
-		r.log.Info("the server records its confirmed writes again")
+		r.log.Info("the server can record writes again")
 	}
 }

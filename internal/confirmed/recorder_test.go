@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -56,14 +57,20 @@ func inServer(t *testing.T, shards int, sync func() error, test func(*server)) {
 
 // confirm is a request that has been saved on every shard. It returns how long it has waited.
 func (s *server) confirm(index uint64) time.Duration {
+	waited, err := s.tryToConfirm(index)
+	if err != nil {
+		s.t.Error(err)
+	}
+	return waited
+}
+
+func (s *server) tryToConfirm(index uint64) (waited time.Duration, _ error) {
 	began := time.Now()
 	for shard := range s.shards {
 		s.Raise(series.Residue{Remainder: shard, Modulus: s.shards}, wire.Position{Term: 1 << 40, Index: index})
 	}
-	if err := s.Record(s.t.Context()); err != nil {
-		s.t.Error(err)
-	}
-	return time.Since(began)
+	err := s.Record(s.t.Context())
+	return time.Since(began), err
 }
 
 // afterPowerCut returns the index of the last shard's floor that the disk would then have.
@@ -104,7 +111,7 @@ func TestAServerThatConfirmsNothingNewWritesNothing(t *testing.T) {
 	})
 }
 
-func TestAServerGoesOnBesideAFailedDiskAndCatchesUp(t *testing.T) {
+func TestAServerConfirmsNothingBesideAFailedDiskAndCatchesUp(t *testing.T) {
 	var isBroken atomic.Bool
 	for name, c := range map[string]struct {
 		sync      func() error
@@ -126,20 +133,22 @@ func TestAServerGoesOnBesideAFailedDiskAndCatchesUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inServer(t, 1, c.sync, func(s *server) {
 				isBroken.Store(true)
-				if first, second := s.confirm(1), s.confirm(2); first != c.firstWait || second > time.Millisecond || s.Unrecorded() != 2 {
-					t.Errorf("two requests waited %v and %v, and %d count as unrecorded", first, second, s.Unrecorded())
+				for i, longest := range []time.Duration{c.firstWait, 0} {
+					if waited, err := s.tryToConfirm(uint64(i + 1)); waited > longest+time.Millisecond || !fault.Is(err, fault.Unavailable) {
+						t.Errorf("request %d gets %v after %v", i+1, err, waited)
+					}
 				}
-				if s.Failure() == nil {
-					t.Error("it reports no failure")
+				if err := s.Admit(); !fault.Is(err, fault.Unavailable) {
+					t.Errorf("a new request gets %v", err)
 				}
 				isBroken.Store(false)
 				if time.Sleep(3 * time.Second); s.afterPowerCut() != 2 {
 					t.Errorf("once the disk works, it has floor %d, want 2", s.afterPowerCut())
 				}
-				if err := s.Failure(); err != nil {
+				if err := s.Admit(); err != nil {
 					t.Errorf("once the disk works, it still reports: %v", err)
 				}
-				if s.confirm(3); s.afterPowerCut() != 3 || s.Unrecorded() != 2 {
+				if s.confirm(3); s.afterPowerCut() != 3 || s.Unrecorded() != 3 {
 					t.Errorf("the next request leaves floor %d, and %d count as unrecorded", s.afterPowerCut(), s.Unrecorded())
 				}
 			})

@@ -50,7 +50,7 @@ type Config struct {
 	// TopologyFile is where Topology came from. The operator's token may lie beside it.
 	// It is read again only for the address of a peer that has moved.
 	TopologyFile string
-	// StateDir is the folder in which a query server records what it has confirmed.
+	// StateDir is the folder in which a query server records what it has confirmed. If it is empty, the server chooses one.
 	StateDir string
 	// Version names the build.
 	Version string

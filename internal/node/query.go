@@ -35,9 +35,14 @@ func newQueryServer(n *node) (*queryServer, error) {
 	if err != nil {
 		return nil, err
 	}
+	stateDir := n.StateDir
+	if stateDir == "" {
+		stateDir = confirmed.ChooseFolder(confirmed.DefaultFolders(n.TopologyFile), n.Topology, n.Self.Name)
+		n.Log.Info("the server records its confirmed writes in a default folder", "folder", stateDir)
+	}
 	writer := write.New(write.Config{
 		Name: n.Self.Name, Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log,
-		Record: confirmed.FilesIn(n.StateDir, n.Topology, n.Self.Name),
+		Record: confirmed.FilesIn(stateDir, n.Topology, n.Self.Name),
 	})
 	q := &queryServer{
 		placer: p,
@@ -130,10 +135,11 @@ func (q *queryServer) report(self status.Node) status.Report {
 
 func (*queryServer) confirm(context.Context) string { return "" }
 
-// health is always ready: a query server holds no samples, and routes around what is down.
+// health does not depend on other nodes, since a query server routes around what is down. One that refuses writes is not
+// ready, so that a proxy which keeps each client on one root moves its senders.
 func (q *queryServer) health() (status.State, string) {
 	if err := q.writer.Floors().Failure(); err != nil {
-		return status.Ready, "it confirms writes without recording them, so check its --state-dir: " + err.Error()
+		return status.ReadOnly, "it refuses writes, since it cannot record them, so check its --state-dir: " + err.Error()
 	}
 	return status.Ready, ""
 }

@@ -162,6 +162,9 @@ func (c *Coordinator) Save(ctx context.Context, kind wire.Kind, source Source, p
 
 // start splits a request, and puts its spans in their queues.
 func (c *Coordinator) start(ctx context.Context, r *request, kind wire.Kind, memory *reservation) error {
+	if err := c.floors.Admit(); err != nil {
+		return err
+	}
 	t := c.currentTable()
 	s, ok := c.splitters.Get().(*splitter)
 	if placement := t.topology.Placement(); !ok || s.placement != placement {

@@ -21,6 +21,9 @@ func (c *Coordinator) Delete(ctx context.Context, deletion wire.Deletion) error 
 		return fault.New(fault.BadRequest, "the selectors take %d bytes between nodes, and the limit is %d; split them",
 			len(payload), batch.MaxBytes)
 	}
+	if err := c.floors.Admit(); err != nil {
+		return err
+	}
 	t := c.currentTable()
 	shards := t.topology.ShardsFor(deletion.Selectors)
 	missed, cause := t.saveOnEach(ctx, shards, wire.Delete, payload)

@@ -1,6 +1,7 @@
 package replicas_test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
 )
 
 // goBackToCopies leaves a stopped cluster whose three disks lack the write late. Its root was killed right after that 204.
@@ -55,7 +57,7 @@ func TestCopiesOfAllDisksStartOnceTheServersRecordsAreDeleted(t *testing.T) {
 	c.Save(late)
 }
 
-func TestAServerThatCannotWriteItsRecordConfirmsAndSaysSo(t *testing.T) {
+func TestAServerThatCannotWriteItsRecordConfirmsNothingUntilItCan(t *testing.T) {
 	t.Parallel()
 	const unrecorded = "sluice_quorum_unrecorded_writes_total"
 	c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0")
@@ -70,13 +72,27 @@ func TestAServerThatCannotWriteItsRecordConfirmsAndSaysSo(t *testing.T) {
 		must(t, os.Mkdir(file, 0o750))
 	}
 	c.Restart("root-0")
-	c.Save(late)
+	header, body := late.RemoteWrite()
+	for range 2 { // the first finds the fault, and the second is refused for it
+		if reply := e2e.Post(t, c.URL+writeproto.Path, header, body); reply.Status != http.StatusServiceUnavailable {
+			t.Fatalf("a write that cannot be recorded gets %v", reply)
+		}
+	}
 	if count := c.Metric("root-0", unrecorded); count == 0 || !strings.Contains(c.Log("root-0"), "--state-dir") {
 		t.Errorf("%s is %v, and the log says:\n%s", unrecorded, count, c.Log("root-0"))
 	}
-	if shown := c.Sluice("status").Succeeded().Stdout; !strings.Contains(shown, "confirms writes without recording them") {
+	if shown := c.Sluice("status").Stdout; !strings.Contains(shown, "read-only: it refuses writes, since it cannot record them") {
 		t.Errorf("the status does not name the failure:\n%s", shown)
 	}
+	for _, file := range files {
+		must(t, os.Remove(file))
+	}
+	e2e.Eventually(t, func() error {
+		if reply := e2e.Post(t, c.URL+writeproto.Path, header, body); reply.Status != http.StatusNoContent {
+			return fmt.Errorf("once the folder can be written, a write gets %v", reply)
+		}
+		return nil
+	})
 	c.RequireHolds(0, early.With(late))
 }
 
