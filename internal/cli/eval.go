@@ -96,7 +96,7 @@ func (c *evalCommand) run(cmd *cobra.Command, args []string) error {
 	for i, warning := range answer.Warnings {
 		answer.Warnings[i] = fault.Printable(warning)
 	}
-	if conn.Heed(answer.Warnings); answer.IsPartial || conn.HasMetLoss() {
+	if conn.Heed(answer.Warnings); answer.IsPartial() || conn.HasMetLoss() {
 		return exitPartial
 	}
 	return nil

@@ -224,9 +224,9 @@ func (a *answer) flushIfFull() error {
 		return nil
 	}
 	a.sending()
-	_, err := a.out.Write(a.text)
+	err := a.coverage.send(a.out, a.text)
 	a.text = a.text[:0]
-	return clientGone(err)
+	return err
 }
 
 // finish sends the rest. After a failure it cuts the connection if the status has been sent already.

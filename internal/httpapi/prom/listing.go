@@ -42,7 +42,7 @@ func (s *server) listing(endpoint string, content stream.Content) http.HandlerFu
 		outcome := outcomeOf(err, l.truncated).warn(l.ignored)
 		outcome.Warnings = result.WithOverrides(outcome.Warnings, l.overrides.All())
 		if err == nil {
-			outcome.Warnings = append(outcome.Warnings, l.coverage.report(w, l.out.HasBegun())...)
+			outcome.Warnings = append(outcome.Warnings, l.coverage.report(l.out)...)
 		}
 		ending, _ := json.Marshal(outcome) // it holds only text and numbers
 		switch {
@@ -224,7 +224,7 @@ func (l *list) add(name series.Key) error {
 }
 
 func (l *list) flush() error {
-	_, err := l.out.Write(l.text)
+	err := l.coverage.send(l.out, l.text)
 	l.text = l.text[:0]
-	return clientGone(err)
+	return err
 }

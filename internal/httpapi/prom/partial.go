@@ -2,11 +2,8 @@ package prom
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
-	"strings"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
@@ -98,25 +95,31 @@ func (s *server) missingNow(ctx context.Context, req stream.Query) (shards []int
 	return shards, nil
 }
 
-// report names the shards in the response's headers or trailers, and returns the warnings that do so too.
-func (c *coverage) report(w http.ResponseWriter, hasBegun bool) (warnings []string) {
-	name := func(header string, shards []int, warning string) {
+// setHeaders names the shards that are known so far: in the response's headers, or in its trailers once it has begun.
+func (c *coverage) setHeaders(out *respond.Compressor) {
+	for header, shards := range map[string][]int{result.MissingShardsHeader: c.missing, result.UnconfirmedShardsHeader: c.unconfirmed} {
 		if len(shards) == 0 {
-			return
+			continue
 		}
-		var numbers []string
-		for _, shard := range slices.Sorted(slices.Values(shards)) {
-			numbers = append(numbers, strconv.Itoa(shard))
-		}
-		if hasBegun {
+		if out.HasBegun() {
 			header = http.TrailerPrefix + header
 		}
-		w.Header().Set(header, strings.Join(numbers, ","))
-		w.Header().Set("Cache-Control", "no-store")
-		warnings = append(warnings, fmt.Sprintf(warning, strings.Join(numbers, ", "), c.shardCount))
+		out.Header().Set(header, result.JoinShards(shards, ","))
+		out.Header().Set("Cache-Control", "no-store")
 	}
-	name(result.MissingShardsHeader, c.missing, "the answer is partial: it lacks the shards %s (of %d), which have no quorum")
-	name(result.UnconfirmedShardsHeader, c.unconfirmed, "the shards %s (of %d) have no quorum, so their part of the answer is unconfirmed: "+
-		"it may lack later writes, and show samples that were since deleted or replaced")
-	return warnings
+}
+
+// send writes a part of a long answer.
+func (c *coverage) send(out *respond.Compressor, part []byte) error {
+	if !out.HasBegun() {
+		c.setHeaders(out)
+	}
+	_, err := out.Write(part)
+	return clientGone(err)
+}
+
+// report names all the shards of an answer that has ended, and returns the warnings that do so in its body.
+func (c *coverage) report(out *respond.Compressor) (warnings []string) {
+	c.setHeaders(out)
+	return result.PartialWarnings(c.missing, c.unconfirmed, c.shardCount)
 }

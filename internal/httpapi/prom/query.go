@@ -35,7 +35,7 @@ func (s *server) query(endpoint string, isRange bool) http.HandlerFunc {
 		case err == nil:
 			warnings, infos := answer.plan.Notes().AsStrings(answer.req.PromQL, 0, 0)
 			warnings, ending.SparseSeconds = append(warnings, answer.plan.ExportWarnings()...), answer.plan.SparseInterval().Seconds()
-			warnings = append(warnings, answer.coverage.report(w, answer.out.HasBegun())...)
+			warnings = append(warnings, answer.coverage.report(answer.out)...)
 			ending.Warnings, ending.Infos = result.WithOverrides(append(ending.Warnings, warnings...), answer.overrides.All()), infos
 		}
 		s.outcomes.Record(w, r, endpoint, status, err)

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/readproto"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/body"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
@@ -18,8 +20,11 @@ import (
 	"kestrelgrid.example/sluice/internal/query"
 )
 
-// maxReadRequestBytes limits a decompressed read request.
-const maxReadRequestBytes = 1 << 20
+const (
+	// maxReadRequestBytes limits a decompressed read request.
+	maxReadRequestBytes = 1 << 20
+	warningHeader       = "Sluice-Warning"
+)
 
 func (s *server) serveRead(w http.ResponseWriter, r *http.Request) {
 	reader, out := body.NewReader(w, r), respond.NewWriter(w)
@@ -60,6 +65,13 @@ func (s *server) read(w http.ResponseWriter, r *http.Request, reader *body.Reade
 	defer response.release()
 	response.setHeaders(w.Header())
 
+	if response.streamed() && len(request.Queries) > 1 { // the headers may be gone by the time of the later ones
+		for _, q := range request.Queries[1:] {
+			if err := s.withSource(r.Context(), client, q, out, func(backend.Source) error { return nil }); err != nil {
+				return err
+			}
+		}
+	}
 	for i, q := range request.Queries {
 		if err := response.beginQuery(i); err != nil {
 			return err
@@ -104,6 +116,19 @@ func (s *server) readRequest(ctx context.Context, reader *body.Reader, memory *f
 func (s *server) answer(
 	ctx context.Context, client readClient, q readproto.Query, response *response, out *respond.Writer,
 ) error {
+	return s.withSource(ctx, client, q, out, func(source backend.Source) error {
+		defer out.Interrupt(source.Context())()
+		if names := client.mayRemove(q.Selector); names != nil {
+			source = &sortedWithout{Source: source, names: names}
+		}
+		return transcode(ctx, source, response, s.ledger)
+	})
+}
+
+// withSource opens one query, puts its warnings into the response's headers, and calls use.
+func (s *server) withSource(
+	ctx context.Context, client readClient, q readproto.Query, out *respond.Writer, use func(backend.Source) error,
+) error {
 	req := s.request([]selector.Selector{q.Selector}, q.Start, q.End)
 	if req.Start > req.End {
 		return nil
@@ -117,11 +142,22 @@ func (s *server) answer(
 	}
 	defer source.Close()
 	for _, warning := range result.WithOverrides(nil, who.Overrides.All()) { // every shard has opened by now
-		out.Warn(warning)
+		if err := warn(out, warning); err != nil {
+			return err
+		}
 	}
-	defer out.Interrupt(source.Context())()
-	if names := client.mayRemove(q.Selector); names != nil {
-		source = &sortedWithout{Source: source, names: names}
+	return use(source)
+}
+
+// warn adds a warning to a response whose format has no place for one. It fails if the headers have been sent without it,
+// since a proxy would drop a trailer.
+func warn(out *respond.Writer, warning string) error {
+	switch {
+	case slices.Contains(out.Header().Values(warningHeader), warning):
+	case out.Written() > 0:
+		return fault.New(fault.Unavailable, "the answer has begun without this warning, so ask again: %s", warning)
+	default:
+		out.Header().Add(warningHeader, warning)
 	}
-	return transcode(ctx, source, response, s.ledger)
+	return nil
 }

@@ -71,14 +71,8 @@ func (w *Writer) Flush() error {
 	return w.control.Flush()
 }
 
-// Warn adds a warning to a response whose format has no place for one: as a header, or as a trailer once the body has begun.
-func (w *Writer) Warn(warning string) {
-	name := "Sluice-Warning"
-	if w.written > 0 {
-		name = http.TrailerPrefix + name
-	}
-	w.response.Header().Add(name, warning)
-}
+// Header returns the response's headers.
+func (w *Writer) Header() http.Header { return w.response.Header() }
 
 // Written returns the number of bytes written. While it is 0, the status is still open.
 func (w *Writer) Written() int64 { return w.written }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -31,9 +32,10 @@ type Point struct {
 // An Evaluation is what a PromQL answer says beside its series.
 type Evaluation struct {
 	Warnings, Infos []string
-	// IsPartial says that some shards are missing or unconfirmed. Warnings names them.
-	IsPartial bool
 }
+
+// IsPartial reports whether some shards are missing or unconfirmed. It goes by the body, since proxies drop HTTP trailers.
+func (e Evaluation) IsPartial() bool { return slices.ContainsFunc(e.Warnings, result.SaysPartial) }
 
 // Evaluate sends a request for /api/v1/query or /api/v1/query_range, and passes the answer's series to yield as they come.
 // Their points are valid during the call. If verbatim is set, it gets the answer's JSON instead.
@@ -55,12 +57,9 @@ func (c *Client) Evaluate(ctx context.Context, request Request, verbatim io.Writ
 			body, reader = io.TeeReader(body, verbatim), answerReader{hasBegun: true}
 		}
 		if e, final = reader.read(body); final == nil {
-			_, final = io.Copy(io.Discard, body) // trailers follow the body
+			_, final = io.Copy(io.Discard, body) // so that verbatim gets all of it
 		} else if !reader.hasBegun {
 			return brokenAnswerError{final}
-		}
-		for _, name := range []string{result.MissingShardsHeader, result.UnconfirmedShardsHeader} {
-			e.IsPartial = e.IsPartial || response.Header.Get(name) != "" || response.Trailer.Get(name) != ""
 		}
 		return nil
 	})

@@ -3,6 +3,9 @@ package fetch
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 )
@@ -48,4 +51,29 @@ func FuzzReadAnswer(f *testing.F) {
 			t.Errorf("%q passed as a whole answer", text)
 		}
 	})
+}
+
+func TestAPartialAnswerIsKnownByItsBody(t *testing.T) {
+	// The words are spelt out, since servers of other releases send them too.
+	for warning, isPartial := range map[string]bool{
+		"the answer is partial: it lacks the shards 1 (of 2), which have no quorum": true,
+		"the shards 0, 1 (of 2) have no quorum, so their part of the answer is unconfirmed: " +
+			"it may lack later writes, and show samples that were since deleted or replaced": true,
+		"results truncated due to limit": false,
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `{"data":{"resultType":"vector","result":[]},"status":"success","warnings":[%q]}`, warning)
+		}))
+		defer server.Close()
+		client, err := New(Config{Servers: []string{server.URL}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, verbatim := range []io.Writer{nil, io.Discard} {
+			e, err := client.Evaluate(t.Context(), Form("/api/v1/query", nil), verbatim, nil)
+			if err != nil || e.IsPartial() != isPartial {
+				t.Errorf("with the warning %q: partial %v, error %v", warning, e.IsPartial(), err)
+			}
+		}
+	}
 }
