@@ -1,6 +1,6 @@
 # A map that forgets a fresh record
 
-**Class:** loss. **State:** a rare case of the first loss is open, and so is a hang. Commit 94bc2de8 has all four.
+**Class:** loss. **State:** the losses are fixed, and a hang is open. Commit 94bc2de8 has all four.
 
 **Found by** the simulations of healing and growth, once they [replayed](../simulations-that-replay.md), and mostly with `-often putMapBack`.
 
@@ -18,6 +18,12 @@ That is beyond the assumption of one bad disk among the placers. But an override
 Lowering the layout's position when a roster of the old history names exactly the layout's nodes would be safe as far as we can see, but a drain's fence is often never reported, so it would seldom apply.
 Reads and writes go on while two of the layout's nodes are voters. Another override of that shard should end it, since a reseed's seats always hold; we have not tried that.
 
-**What is left of the first.** CI showed that `TestAnOverrideKeepsTheWritesOfAStandInThatTheMapHasForgotten` fails by chance. It then failed 1 of 172 runs at commit cb4f9845, and 16 of 527 at the end. In 364 runs that noted it, the test failed exactly when the layout no longer seated the spare at the time of the override.
-In those traces the map, having gone back, cancels the spare's copy. No layout or log then names the spare, so the override does not ask it, and its disk goes to `overridden` with the only copy of a write. That takes two lost disks of the shard as well.
-An override could ask every spare whether it holds the shard. We left the test as it is, since the fault is the system's.
+**The first came back.** `TestAnOverrideKeepsTheWritesOfAStandInThatTheMapHasForgotten` failed by chance: 1 of 172 runs at commit cb4f9845, and later 16 of 527. It failed exactly when the layout no longer seated the spare at the time of the override.
+An independent tester (a model) found why. Layout 5 seats the spare. The map goes back, catches up with layout 4 from the spare's own disk, and cancels the copy, which makes a second layout 5. The map took equal revisions for equal layouts, so its old mark then made a layout 6 with the old seats, which replaced the true one everywhere. No layout or log named the spare any more.
+
+- **An override now takes a census.** It asks every storage node which seat its disk is for, and surveys each one that has the shard before it gives anything up. So it no longer depends on any record of the spare. That costs one call to each storage node, beside the first survey, and only a shard that is about to be reseeded waits for the answers.
+- **Of two layouts with one revision, the map takes the one that follows later rosters.**
+
+We did not make every node refuse a layout with earlier seats than its own. An override and `--keep-map` both lower those on purpose, and the census does not need the rule.
+
+The tests are `TestAnOverrideKeepsTheWritesOfAStandInThatNoLayoutNames`, in which the nodes lose their layouts too, and `TestAMapTakesTheLaterSeatsOfAnotherLayoutWithItsRevision` in `internal/storage/clustermap`. Each fails every time without its rule. The old test is unchanged, and passed 300 runs of 300.

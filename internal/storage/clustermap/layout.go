@@ -40,8 +40,26 @@ func (m *Map) admit(spare *topology.Node) {
 }
 
 // IsBehind reports whether a node knows a later layout of this map than the map itself has.
+//
+// A map that has gone back may count up to a revision which it has used before. Of two layouts with one revision,
+// the later is the one that follows later rosters.
 func (m *Map) IsBehind(known topology.Layout) bool {
-	return known.Origin == m.Origin && known.Revision > m.Layout.Revision
+	isTwin := known.Revision == m.Layout.Revision && isSeatedLater(known, m.Layout) && !isSeatedLater(m.Layout, known)
+	return known.Origin == m.Origin && (known.Revision > m.Layout.Revision || isTwin)
+}
+
+// isSeatedLater reports whether a layout has any shard's seats from a later roster than another layout has.
+func isSeatedLater(l, other topology.Layout) bool {
+	for shard, at := range l.SeatedAt {
+		if position(other.SeatedAt[shard]).Less(position(at)) {
+			return true
+		}
+	}
+	return false
+}
+
+func position(at topology.Seating) logid.Position {
+	return logid.Position{Term: at.Term, Index: at.Index}
 }
 
 // CatchUp gives a map that has been rebuilt, or put back to a copy, the later layout that its node knows.
@@ -50,7 +68,10 @@ func (m *Map) CatchUp(known topology.Layout) {
 	if !m.IsBehind(known) {
 		return
 	}
-	m.Layout = known
+	isTwin := known.Revision == m.Layout.Revision
+	if m.Layout = known; isTwin {
+		m.Relayout(func(*topology.Layout) {}) // so that the nodes which have the map's own take this one
+	}
 	for shard, at := range known.SeatedAt {
 		if row, founding := m.Rows[shard], logid.Founding(at.Founding); row.Founding != founding {
 			row.Row, row.Revision = logid.Row{Founding: founding}, row.Revision+1
@@ -67,8 +88,7 @@ func (m *Map) FollowMarks(t *topology.Topology) {
 		t = t.With(m.Layout)
 	}
 	for shard, row := range m.Rows {
-		at := m.Layout.SeatedAt[shard]
-		seated := logid.Position{Term: at.Term, Index: at.Index}
+		seated := position(m.Layout.SeatedAt[shard])
 		if row.Mark.Term == 0 || shard >= t.Shards || row.Mark.Position().Less(seated) || row.Mark.Position().Undoes(seated) {
 			continue
 		}

@@ -139,3 +139,29 @@ func TestASeatThatIsOutGoesToNoNodeOfAnotherShard(t *testing.T) {
 		t.Errorf("the seats are %v", m.Layout.Seats)
 	}
 }
+
+// A map goes back to before a spare has stood in, and cancels that spare's copy. It so uses a revision a second time.
+func TestAMapTakesTheLaterSeatsOfAnotherLayoutWithItsRevision(t *testing.T) {
+	file := topology.New(topology.Shape{Shards: 1, Spares: 1, Tiers: []int{1}})
+	var roster logid.Roster
+	for seat, node := range file.Replicas(0) {
+		roster.Nodes[seat] = logid.NodeID(node.ID())
+	}
+	roster.Term, roster.Index = 1, 5
+	var m Map
+	m.Apply(Update{Report: &Report{Roster: roster}})
+	forgotten := m.Clone()
+	forgotten.Relayout(func(l *topology.Layout) {
+		l.Seats[0], l.SeatedAt[0] = [...]string{"storage-0-a", "storage-0-b", "spare-0"}, topology.Seating{Term: 2, Index: 9}
+	})
+	m.Relayout(func(l *topology.Layout) { delete(l.Learners, 0) })
+	twin := m.Layout
+
+	if forgotten.IsBehind(twin) {
+		t.Error("the earlier seats pass for the later ones")
+	}
+	m.CatchUp(forgotten.Layout)
+	if m.FollowMarks(file.With(forgotten.Layout)); m.Layout.Seats[0][2] != "spare-0" || !m.Layout.Supersedes(twin) {
+		t.Errorf("revision %d has the seats %v", m.Layout.Revision, m.Layout.Seats)
+	}
+}

@@ -32,6 +32,7 @@ import (
 
 // The calls that a replica answers.
 const (
+	SeatCall   = "shard.seat"   // nothing → the topology.Seat that its disk is for
 	SurveyCall = "shard.survey" // topology.Seat → Survey
 	FreezeCall = "shard.freeze" // Freeze → raft.Disk
 )
@@ -109,7 +110,8 @@ func Run(ctx context.Context, cfg Config, shards []int) ([]Verdict, error) {
 	} else if errors.Is(err, register.ErrForked) { // every shard may be well
 		verdicts[0] = refuse(MapNode, err)
 	}
-	cfg.each(shards, func(i, shard int) { verdicts[i+1] = cfg.override(ctx, shard, err) })
+	disks := cfg.startCensus(ctx)
+	cfg.each(shards, func(i, shard int) { verdicts[i+1] = cfg.override(ctx, shard, disks, err) })
 	return slices.Concat(verdicts...), ctx.Err()
 }
 
@@ -117,11 +119,17 @@ func refuse(node string, cause error) []Verdict {
 	return []Verdict{{Node: node, OverrideReply: wire.OverrideReply{Waiting: cause.Error()}, Failed: true}}
 }
 
+func (cfg Config) shardsAtOnce() int { return max(minShards, int(cfg.Memory/bytesPerShard)) }
+
 func (cfg Config) each(shards []int, do func(i, shard int)) {
+	inParallel(shards, cfg.shardsAtOnce(), do)
+}
+
+func inParallel[T any](items []T, limit int, do func(i int, item T)) {
 	var running errgroup.Group
-	running.SetLimit(max(minShards, int(cfg.Memory/bytesPerShard)))
-	for i, shard := range shards {
-		running.Go(func() error { do(i, shard); return nil })
+	running.SetLimit(limit)
+	for i, item := range items {
+		running.Go(func() error { do(i, item); return nil })
 	}
 	_ = running.Wait() // none fails
 }
@@ -146,9 +154,9 @@ func (cfg Config) gatherReports(ctx context.Context) ([]placer.Request, error) {
 }
 
 // override takes one shard. mapFailure is why the map cannot record a reseed, if it cannot.
-func (cfg Config) override(ctx context.Context, shard int, mapFailure error) []Verdict {
+func (cfg Config) override(ctx context.Context, shard int, disks *census, mapFailure error) []Verdict {
 	for attempt := 1; ; attempt++ {
-		s, revision, failure := cfg.surveySettled(ctx, shard, attempt > 1, mapFailure)
+		s, revision, failure := cfg.surveySettled(ctx, shard, disks, attempt > 1, mapFailure)
 		if _, _, err := cfg.chooseFounding(s); err != nil {
 			return refuse(fmt.Sprint("shard ", shard), err)
 		}
@@ -172,13 +180,15 @@ func (cfg Config) override(ctx context.Context, shard int, mapFailure error) []V
 // It lets replicas join the history of the last reseed, as they are about to once the map is rebuilt.
 // Joining restarts a replica and thaws it. In the midst of a reseed, it would refuse the freeze or forget it.
 // Replicas that have restarted get time to find out whether they still need the override.
-func (cfg Config) surveySettled(ctx context.Context, shard int, hadNeed bool, mapFailure error) (_ *shardSurvey, revision uint64, _ error) {
+func (cfg Config) surveySettled(
+	ctx context.Context, shard int, disks *census, hadNeed bool, mapFailure error,
+) (_ *shardSurvey, revision uint64, _ error) {
 	for began := time.Now(); ; {
 		var noted placer.Reply
 		if mapFailure == nil {
 			noted, mapFailure = cfg.Placer.Do(ctx, placer.Request{Shard: shard})
 		}
-		s := cfg.survey(ctx, shard)
+		s := cfg.surveyAllDisks(ctx, shard, disks)
 		hadNeed = hadNeed || s.need() != nothing
 		isUnsettled := s.isBusy() || hadNeed && (s.lags(noted.Row) || s.isUndecided())
 		if mapFailure != nil || !isUnsettled || time.Since(began) >= settleTimeout || !timing.Sleep(ctx, settleEvery) {

@@ -69,7 +69,8 @@ func (s *shardSurvey) seat(replica int) topology.Seat {
 // survey asks the layout's nodes, and then any others that the best log names. A shard may have been stopped before it
 // could tell the map of those, or the map may have gone back.
 // It also asks the shard's first nodes, since only they can have founded it again.
-func (cfg Config) survey(ctx context.Context, shard int) *shardSurvey {
+// Any strays are further disks of the shard, which take part if they have more than those.
+func (cfg Config) survey(ctx context.Context, shard int, strays ...holder) *shardSurvey {
 	nodes, refounded := cfg.Topology.Replicas(shard), make(chan *shardSurvey, 1)
 	if first := cfg.firstNodes(shard); first == nodes {
 		close(refounded)
@@ -85,10 +86,44 @@ func (cfg Config) survey(ctx context.Context, shard int) *shardSurvey {
 	if kept.Excludes(mapped) {
 		s = first
 	}
-	s = cfg.followBestLog(ctx, s, kept)
+	s = cfg.followBestLog(ctx, s, kept, strays)
 	met.addSurvey(s)
 	s.foundings = met
 	return s
+}
+
+// surveyAllDisks is survey for a shard that may be reseeded. Before anything is given up, it also asks the other nodes
+// that have a disk of the shard.
+func (cfg Config) surveyAllDisks(ctx context.Context, shard int, disks *census) *shardSurvey {
+	s := cfg.survey(ctx, shard)
+	if s.need() != giveUp {
+		return s
+	}
+	nodes := slices.DeleteFunc(disks.holdersOf(shard), func(n *topology.Node) bool {
+		return n.Is(s.nodes[n.Replica]) && s.errs[n.Replica] == nil
+	})
+	strays := cfg.surveyEach(ctx, nodes)
+	if len(strays) == 0 {
+		return s
+	}
+	return cfg.survey(ctx, shard, strays...)
+}
+
+// A holder is a node that has a disk of a shard, and may have no seat in it. The node is in the seat that its disk is for.
+type holder struct {
+	node *topology.Node
+	Survey
+}
+
+// surveyEach returns those of the nodes that answer, and could take part in a reseed.
+func (cfg Config) surveyEach(ctx context.Context, nodes []*topology.Node) []holder {
+	holders := make([]holder, len(nodes))
+	inParallel(nodes, len(nodes), func(i int, node *topology.Node) {
+		if v, err := call[Survey](ctx, cfg, node, SurveyCall, node.Seat()); err == nil && !v.IsHalted {
+			holders[i] = holder{node, v}
+		}
+	})
+	return slices.DeleteFunc(holders, func(h holder) bool { return h.node == nil })
 }
 
 // firstNodes returns those that the topology file has for a shard, or in place of one that has been removed, its successor.
@@ -102,12 +137,23 @@ func (cfg Config) firstNodes(shard int) [raft.Size]*topology.Node {
 	return nodes
 }
 
-func (cfg Config) followBestLog(ctx context.Context, s *shardSurvey, kept raft.Founding) *shardSurvey {
-	seated := slices.DeleteFunc(slices.Clone(s.surveys[:]), func(v Survey) bool { return v.IsGuest || v.Founding.Excludes(kept) })
+func (cfg Config) followBestLog(ctx context.Context, s *shardSurvey, kept raft.Founding, strays []holder) *shardSurvey {
+	seated := slices.Clone(s.surveys[:])
+	for _, stray := range strays {
+		if stray.HasRecovered { // its fellow voters have answered it, and may be serving the shard
+			seated = append(seated, stray.Survey)
+		}
+	}
+	seated = slices.DeleteFunc(seated, func(v Survey) bool { return v.IsGuest || v.Founding.Excludes(kept) })
 	best := slices.MaxFunc(append(seated, Survey{}), func(a, b Survey) int {
 		return cmp.Or(cmp.Compare(a.Last.Term, b.Last.Term), cmp.Compare(a.Last.Index, b.Last.Index))
 	})
-	laidOut, named := *s, s.nodes
+	named, others := s.nodes, slices.Clone(strays)
+	for seat, v := range s.surveys {
+		if v.IsGuest {
+			others = append(others, holder{s.nodes[seat].In(s.seat(seat)), v})
+		}
+	}
 	for seat, id := range best.Nodes {
 		if node := cfg.Topology.NodeByID(uint64(id)); node != nil {
 			named[seat] = node
@@ -121,9 +167,9 @@ func (cfg Config) followBestLog(ctx context.Context, s *shardSurvey, kept raft.F
 			s.surveys[seat], s.errs[seat] = Survey{}, errors.New("another node has its seat")
 		}
 	}
-	for seat, v := range laidOut.surveys {
-		if v.IsGuest && !v.Founding.Excludes(kept) && s.isOutdoneBy(seat, v) {
-			s.nodes[seat], s.surveys[seat], s.errs[seat] = laidOut.nodes[seat], v, nil
+	for _, other := range others {
+		if seat, v := other.node.Replica, other.Survey; !v.Founding.Excludes(kept) && s.isOutdoneBy(seat, v) {
+			s.nodes[seat], s.surveys[seat], s.errs[seat] = other.node, v, nil
 		}
 	}
 	return s
@@ -131,7 +177,7 @@ func (cfg Config) followBestLog(ctx context.Context, s *shardSurvey, kept raft.F
 
 // isOutdoneBy reports whether a guest has entries that no surveyed replica has, and can take a seat at no cost.
 //
-// If the layout gives it that seat, it may have stood in there, and have missed a record that the map has since forgotten.
+// It may have stood in there, and have missed a record that the map has since forgotten.
 // No log then names it, and yet it may hold the only copy of saved writes.
 func (s *shardSurvey) isOutdoneBy(seat int, guest Survey) bool {
 	if guest.Last.Index == 0 || s.count(func(v Survey) bool { return !v.Last.Less(guest.Last) }) > 0 {

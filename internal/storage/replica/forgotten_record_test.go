@@ -2,6 +2,7 @@ package replica
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -74,6 +75,49 @@ func overrideBesideAForgottenStandIn(t *testing.T, replaced []int) {
 		c.awaitMoves("whole", func() bool { return c.isWhole(0) })
 		c.expect(c.want, c.holders(0)...)
 	})
+}
+
+// As above, but the nodes forget their layouts too. Nothing names G any more, and only G can say what it has.
+func TestAnOverrideKeepsTheWritesOfAStandInThatNoLayoutNames(t *testing.T) {
+	long.Only(t)
+	for name, replaced := range map[string][]int{"beside empty disks": {A, B, C}, "beside the fenced replica": {A, B}} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				disks := c.standInUnheard()
+				c.crash(c.all()...)
+				for _, m := range c.machines {
+					c.must(heal.ForgetLayout(m.folder(nil)))
+				}
+				c.rewindMap(disks)
+				c.healAll()
+
+				c.replaceMachines(replaced...)
+				if c.pass(time.Minute); slices.Contains(c.holders(0), G) {
+					c.t.Fatal("the layout still seats the spare")
+				}
+				c.mustOverride()
+				c.awaitMoves("whole", func() bool { return c.isWhole(0) })
+				c.expect(c.want, c.holders(0)...)
+			})
+		})
+	}
+}
+
+// standInUnheard leaves G with the only copy of a write, and without word of the record that has given it C's seat.
+// It returns the disks from before all that.
+func (c *cluster) standInUnheard() []*vfs.MemFS {
+	disks := c.backUpAll()
+	letCopy := c.impose(true, func(r route) bool { return r.method == wire.Snapshot })
+	c.crash(C)
+	c.awaitFence(C)
+	c.saveMore()
+	c.awaitMoves("a learner", func() bool { return c.seatOf(G).Shard == 0 })
+	c.kill(B)
+	c.impose(false, func(r route) bool { return r.method == "map.request" && r.from == c.machines[G].node })
+	letCopy()
+	c.awaitMoves("stood in", func() bool { return c.holders(0)[C] == G })
+	c.kill(A)
+	return disks
 }
 
 // Only A has the last write when an override gives B up. If A then dies before C has that write, it is gone.

@@ -28,6 +28,10 @@ func TestMovesCatchMutants(t *testing.T) {
 
 		"an override takes no guest": {"TestAnOverrideKeepsTheWritesOfAStandInThatTheMapHasForgotten", "../override/survey.go",
 			" && s.isOutdoneBy(seat, v)", " && false"},
+		"an override takes no census": {"TestAnOverrideKeepsTheWritesOfAStandInThatNoLayoutNames", "../override/survey.go",
+			"if len(strays) == 0 {", "if true {"},
+		"one revision is one layout": {"../clustermap/TestAMapTakesTheLaterSeatsOfAnotherLayoutWithItsRevision", "../clustermap/layout.go",
+			" || isTwin)", " || isTwin && false)"},
 		"only a leader reports a new voter": {"TestAFollowerTellsTheMapOfANewVoterThatHasLostItsDisk", "recovery/map_sync.go", "return m.IsAway(own.Roster.Seat)", "return false"},
 		"a parent keeps only its last cut":  {"TestAParentTellsOfAnEarlierCutThatTheMapHasForgotten", "split/cutter.go", "*cut, c.cuts()}", "*cut, nil}"},
 

@@ -36,6 +36,10 @@ func (s *session) checkSeat(seat topology.Seat, mayBeGuest bool) error {
 	}
 }
 
+func (r *Replica) answerSeat(*topology.Node, struct{}) (topology.Seat, error) {
+	return r.cfg.Self.Seat(), nil
+}
+
 func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.Survey, error) {
 	s := r.session.Load()
 	if err := s.checkSeat(seat, true); err != nil {

@@ -218,6 +218,7 @@ func Open(cfg Config) (*Replica, error) {
 	wire.HandleJSON(cfg.Network, heir.HoldCall, r.answerHold)
 	r.handlePeer(fencedCall, (*session).answerFenced)
 	cfg.Network.Handle(wire.Write, r.write)
+	wire.HandleJSON(cfg.Network, override.SeatCall, r.answerSeat)
 	wire.HandleJSON(cfg.Network, override.SurveyCall, r.answerSurvey)
 	wire.HandleJSON(cfg.Network, override.FreezeCall, r.answerFreeze)
 	cfg.Network.Handle(reachCall, r.links.answer)
