@@ -67,6 +67,8 @@ before the loss stay protected.`,
 	cmd.Flags().StringVar((*string)(&request.KeepFounding), "keep-founding", "",
 		"if \"sluice init\" was run more than once for a shard, `which` run's data to keep: first or last")
 	cmd.Flags().StringVar(&request.KeepMap, "keep-map", "", "if \"sluice status\" says that the map has forked, the `node` whose line to keep")
+	cmd.Flags().BoolVar(&request.KeepSplit, "keep-split", false,
+		"if a shard is from before a split and the new shard has lost its disks, give up the new shard's samples that the old one holds")
 	cmd.Flags().BoolVar(&acknowledge, "acknowledge", false, "override nothing, and end the warnings of these shards' earlier losses")
 	return cmd
 }

@@ -21,6 +21,8 @@ type OverrideRequest struct {
 	KeepFounding override.Choice `json:"keep_founding,omitempty"`
 	// KeepMap names the node whose line of the map goes on, if that has forked.
 	KeepMap string `json:"keep_map,omitempty"`
+	// KeepSplit gives up the samples that a shard from before a split holds for a new shard which has lost them.
+	KeepSplit bool `json:"keep_split,omitempty"`
 	// RollCall changes nothing. The client of release 94bc2de8 sends it.
 	RollCall bool `json:"roll_call,omitempty"`
 }
@@ -60,6 +62,7 @@ func (cfg Config) override(ctx context.Context, d *delivery, req OverrideRequest
 	if overriding.KeepMap = req.KeepMap; req.KeepMap != "" && overriding.Topology.Node(req.KeepMap) == nil {
 		return nil, fault.New(fault.BadRequest, "there is no node %q whose map could be kept", req.KeepMap)
 	}
+	overriding.KeepSplit = req.KeepSplit
 	cfg.Floors.ShowAll(ctx, shards)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

@@ -2,6 +2,8 @@
 // that answer, and gives up whatever only the others had. It runs on a query server.
 //
 // It never gives up a replica that answers the server or a peer, and it leaves alone a shard that can go on by itself.
+// Nor does it drop what a disk still holds: it asks every storage node for disks of the shard, and it refuses a split
+// that is only half there.
 //
 // For example, all three replicas lose power, and C stays dead. [Run] gets a [Survey] from A and B, freezes them, and
 // has the map record a new history that goes on from the better of their logs. Reads then warn of a possible loss,
@@ -73,6 +75,8 @@ type Config struct {
 	Memory int64
 	// KeepMap names the node whose line goes on, if the map has forked.
 	KeepMap string
+	// KeepSplit gives up the samples that a parent from before a split holds for a child which has lost them.
+	KeepSplit bool
 	// LongestPause, if set, tells for how long this server has stood still since the operator's request.
 	LongestPause func() time.Duration
 }
@@ -165,6 +169,9 @@ func (cfg Config) override(ctx context.Context, shard int, disks *census, mapFai
 		}
 		if s.need() == nothing {
 			return s.verdicts(nil)
+		}
+		if err := cfg.checkSplits(ctx, s); err != nil {
+			return refuse(fmt.Sprint("shard ", shard), err)
 		}
 		if failure == nil {
 			failure = cfg.reseed(ctx, s, revision)

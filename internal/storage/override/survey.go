@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -40,6 +41,10 @@ type Survey struct {
 	Unreadable uint64 `json:",omitzero"`
 	// LacksCut says that it has caught up, and is still from before a split.
 	LacksCut bool
+	// Series are those of its store. They are zero if it has no sample, in the store or in the log.
+	Series series.Residue `json:",omitzero"`
+	// HasInheritance says that its shard was split off another, and that it has the samples which came from there.
+	HasInheritance bool `json:",omitzero"`
 	// LacksConfirmed says that its log has gone on without an entry which a query server has confirmed.
 	LacksConfirmed bool
 	// IsBusy says that it takes part in a reseed, or has yet to hear from the map.

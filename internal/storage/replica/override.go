@@ -62,6 +62,7 @@ func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.S
 	survey.HasRecovered, survey.MayStandIn = v.Role != raft.Recovering, v.Vouches != raft.None && !v.Roster.IsFixed()
 	survey.IsUnmendable = s.mender.Unmendable() != "" && !errors.Is(s.mender.Failure(), store.ErrFull)
 	survey.LacksCut, survey.LacksConfirmed = s.splitSource.LacksCut(), s.lostEntry.stops(v)
+	survey.Series, survey.HasInheritance = s.splitSource.HeldSeries(), s.splitSource.HasInheritance()
 	survey.Unreadable = s.applier.Unreadable()
 	survey.NeedsRefill = s.store.Load().Applied() < v.needed || survey.Unreadable > 0
 	survey.Needed, survey.Lendable = v.needed, s.store.Load().Applied()

@@ -63,8 +63,9 @@ type shard struct {
 	ledgers   []*flow.Ledger
 	trace     trace
 	// keep is the operator's choice in an override.
-	keep    override.Choice
-	keepMap string
+	keep       override.Choice
+	keepMap    string
+	keepsSplit bool
 	// patience is how long a read waits for a replica.
 	patience time.Duration
 	// dying holds the replicas whose machines have crashed, while they wind down on a disk that nobody sees.
@@ -281,7 +282,7 @@ func (s *shard) overrideVerdicts() []override.Verdict {
 	root := s.topology.Tier(1)[0]
 	verdicts, err := override.Run(s.t.Context(), override.Config{
 		Topology: s.layouts[0].Snapshot(), Network: s.process(root), Placer: s.roots[0], Log: slog.New(traceHandler{&s.trace, root.Name}),
-		Random: seeded(s.options.seed + uint64(time.Now().UnixNano())), Keep: s.keep, KeepMap: s.keepMap,
+		Random: seeded(s.options.seed + uint64(time.Now().UnixNano())), Keep: s.keep, KeepMap: s.keepMap, KeepSplit: s.keepsSplit,
 	}, s.layouts[0].Snapshot().AllShards())
 	s.trace.add("override", []any{verdicts, err})
 	return verdicts

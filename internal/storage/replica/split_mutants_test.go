@@ -9,6 +9,7 @@ import (
 
 // TestSplitsCatchMutants takes out each rule of splitting a shard.
 func TestSplitsCatchMutants(t *testing.T) {
+	const halfSplit = "TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt"
 	catchMutants(t, map[string][]string{
 		"heirs hold nothing durably": {"TestGrowing", "heir/heir.go", "if req.Durably {", "if false {"},
 		"a stale reader is answered": {"TestGrowing", "scan.go", "req.Modulus, held); err != nil {", "req.Modulus, held); err != nil && false {"},
@@ -44,11 +45,15 @@ func TestSplitsCatchMutants(t *testing.T) {
 		"heirs follow any line":    {"TestHeirsDropWhatAnOverrideOfTheirParentGivesUp", "raft/birth.go", "return !s.Holds", "return true || !s.Holds"},
 		"a child forgets losses": {"TestHeirsDropWhatAnOverrideOfTheirParentGivesUp", "raft/birth.go",
 			"s.History.WithID(id)", "History{ID: id, Founding: s.History.Founding}"},
-		"a lost cut is not made again": {"TestAParentThatGoesBackBeforeItsCutMakesItAgain", "split/cutter.go", "c.Propose(source.CutCommand(modulus, nil))", ""},
+		"a lost cut is not made again": {"TestAParentThatGoesBackBeforeItsCutMakesItAgain", "split/cutter.go", "c.Propose(source.CutCommand(modulus, note))", "_ = note"},
 		"a layout is reason for a cut": {"TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt", "split/cutter.go",
 			"v.Reseed.History == v.History && v.Reseed.Modulus == due", "true"},
 		"an override erases the other half": {"TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt", "split/cutter.go",
 			"source.Stats().Series > 0", "false"},
+		"an override cuts off an empty child's half":  {halfSplit, "../override/split.go", "child != s.shard &&", "false &&"},
+		"an override begins a child without its half": {halfSplit, "../override/split.go", "; ok && held.Contains", "; ok && false && held.Contains"},
+		"an empty start passes for an inheritance": {"TestAParentKeepsItsSamplesBesideAChildThatHasBegunEmpty", "split/cutter.go",
+			"note = emptyStart", "note = nil"},
 		"a parent without its cut answers": {"TestAParentThatGoesBackBeforeItsCutMakesItAgain", "split/cutter.go",
 			"held.Modulus < due.Modulus {", "false {"},
 

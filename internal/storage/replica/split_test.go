@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
 	"kestrelgrid.example/sluice/internal/storage/heal"
+	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
@@ -429,6 +431,14 @@ func TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt(t *testing.T) {
 			f.t.Errorf("a reader that knows of the split has waited %v: %v", time.Since(began), err)
 		}
 
+		for range 2 {
+			f.expectHalfSplit(0, 1)
+			if time.Sleep(time.Minute); f.isCut(A) || !f.status(A).Blocked || f.read(f.heirs[0], 0) != nil {
+				f.t.Fatalf("a refused override has had an effect:\n%s", f.describe())
+			}
+		}
+
+		f.keepsSplit = true
 		f.mustOverride()
 		f.expect(f.half(0), A, B, C)
 		var kept int64
@@ -446,6 +456,43 @@ func TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt(t *testing.T) {
 		if kept != int64(len(f.saved)) {
 			f.t.Errorf("%d samples are set aside", kept)
 		}
+	})
+}
+
+// expectHalfSplit requires that an override refuses some shards, since it would drop the child's samples.
+func (f *family) expectHalfSplit(shards ...int) {
+	f.t.Helper()
+	verdicts := f.overrideVerdicts()
+	for _, shard := range shards {
+		if !slices.ContainsFunc(verdicts, func(v override.Verdict) bool {
+			return v.Node == fmt.Sprint("shard ", shard) && v.Failed && strings.Contains(v.Waiting, "--keep-split")
+		}) {
+			f.t.Fatalf("shard %d is not refused: %+v", shard, verdicts)
+		}
+	}
+}
+
+// The child loses all its disks, and an override begins it empty. Only then does the parent go back to before its cut.
+func TestAParentKeepsItsSamplesBesideAChildThatHasBegunEmpty(t *testing.T) {
+	long.Only(t)
+	inFamily(t, func(f *family) {
+		putBack := func(machines []int, disks []*vfs.MemFS) {
+			f.crash(machines...)
+			for i, machine := range machines {
+				f.replaceFolder(machine, datadir.LogDir, disks[i])
+				f.replaceFolder(machine, datadir.StoreDir, disks[i])
+			}
+			f.start(machines...)
+			time.Sleep(time.Minute)
+		}
+		disks := f.backUpParent()
+		f.arm()()
+		f.expectHalves()
+		putBack(f.heirs, make([]*vfs.MemFS, raft.Size))
+		f.mustOverride()
+		f.awaitReady(f.heirs...)
+		putBack([]int{A, B, C}, disks)
+		f.expectHalfSplit(0)
 	})
 }
 

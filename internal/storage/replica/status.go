@@ -124,7 +124,7 @@ func (s *session) waiting() string {
 		return s.explainGuest(v)
 	case s.splitSource.LacksCut():
 		return "its disk is from before a split that other nodes know of; to go back to that time, stop all nodes, put all copies " +
-			"back again, and empty the disks that have none; to keep the split, see `sluice override`"
+			"back again, and empty the disks that have none; if the new shards still have their data, see `sluice override`"
 	case s.lostEntry.stops(v):
 		return errLacksConfirmed.Message
 	case v.awaitedSeed != raft.None:

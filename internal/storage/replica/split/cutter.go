@@ -98,7 +98,7 @@ func (c *Cutter) record(cut *clustermap.Cut) error {
 }
 
 // cutAgain follows an override of a shard that has lost its cut. No heirs have said that they hold the other half,
-// and the child's disks may be empty. So a layout is no reason for this, and the whole store is set aside first.
+// and an operator may have given that half up. So a layout is no reason for this, and the whole store is set aside first.
 func (c *Cutter) cutAgain(modulus int, override raft.HistoryID) error {
 	source, dir := c.Store.Load(), c.Store.Dir
 	if source.Stats().Series > 0 {
@@ -108,9 +108,13 @@ func (c *Cutter) cutAgain(modulus int, override raft.HistoryID) error {
 		}
 		c.Loop.Logger.Warn("after an override, the shard is cut again", "old_store", aside)
 	}
+	var note []byte
+	if c.isChild() && !c.HasInheritance() {
+		note = emptyStart
+	}
 	return c.Loop.Post(c.Loop.Ctx, func() {
 		if c.MayPropose() {
-			c.Propose(source.CutCommand(modulus, nil))
+			c.Propose(source.CutCommand(modulus, note))
 		}
 	})
 }

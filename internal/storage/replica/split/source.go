@@ -1,6 +1,7 @@
 package split
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
@@ -67,6 +69,28 @@ type Source struct {
 type cutNote struct {
 	clustermap.Cut
 	Earlier []clustermap.Cut `json:",omitempty"`
+}
+
+// emptyStart is the note of the cut with which an override begins a child that has lost all its disks.
+var emptyStart = []byte("empty")
+
+// HasInheritance reports whether the shard is a child, and the store has the samples that its parent gave it.
+func (s *Source) HasInheritance() bool {
+	source := s.Store.Load()
+	cut, _ := source.LastCut()
+	return s.isChild() && cut > 0 && !bytes.Equal(source.CutNote(), emptyStart)
+}
+
+func (s *Source) isChild() bool { return s.Shard >= s.Nodes.Snapshot().FirstShards() }
+
+// HeldSeries returns the series of the store, or the zero Residue if neither the store nor the log can have a sample.
+func (s *Source) HeldSeries() series.Residue {
+	source := s.Store.Load()
+	cut, _ := source.LastCut()
+	if s.isChild() && cut == 0 || source.Stats().Series == 0 && source.Applied() >= s.View().Last.Index {
+		return series.Residue{}
+	}
+	return source.Residue()
 }
 
 // cuts returns those that the store has a note of, the oldest first.
