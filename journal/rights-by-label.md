@@ -10,7 +10,7 @@ And a route's right was inferred from its path, so any new route below `/api/v1/
 | Rewrite the query's text in each handler | Each handler could forget it, and `absent()` would show the added labels. |
 | Send the scope down the tree, for storage to apply | Every node must know it, and excerpts, tallies and the choice of shards would each need it too. |
 | Filter the results on the root | Sums are computed below it. |
-| **Add it to the selectors where the client's server reads the tree** | Chosen. That is two lines: `Engine.Open`, and the one way by which a plan reads. Everything below sees ordinary selectors, so a region's query also asks fewer shards. |
+| **Add it to the selectors where the client's server reads the tree** | Chosen, and [later moved to where selectors are parsed](selectors-that-come-with-their-scope.md). That was two lines: `Engine.Open`, and the one way by which a plan reads. Everything below sees ordinary selectors, so a region's query also asks fewer shards. |
 
 Three things keep it from being left out. A route cannot be added without a rule, which says whether it holds a scope. The zero `Scope` is refused by the handlers' only way to the engine.
 And an endpoint refuses `extra_label` unless it has read it. The test's oracle is a second cluster that has only the region's series.

@@ -58,7 +58,7 @@ func (f *deleteFlags) run(cmd *cobra.Command, _ []string) error {
 	if len(f.match) == 0 {
 		return usagef("--match is needed")
 	}
-	if _, err := selector.Parse(f.match...); err != nil {
+	if _, err := selector.Unlimited().Parse(f.match...); err != nil {
 		return usagef("--match: %v", err)
 	}
 	start, end, err := f.period.resolve(time.Now())

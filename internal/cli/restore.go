@@ -66,7 +66,7 @@ func (f *restoreFlags) resolve(cmd *cobra.Command) (err error) {
 		}
 	}
 	job, now := &f.job, time.Now()
-	if _, err := selector.Parse(job.Match...); err != nil {
+	if _, err := selector.Unlimited().Parse(job.Match...); err != nil {
 		return usagef("--match: %v", err)
 	}
 	f.times.allTime = f.times.allTime || f.times == rangeFlags{zone: f.times.zone}

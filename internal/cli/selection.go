@@ -40,7 +40,7 @@ func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.Q
 		return req, usagef("--match is needed, such as --match '{plan=\"p07\"}', or else --query")
 	}
 	req = stream.Query{PromQL: f.query, Agg: stream.Agg(f.agg), Request: stream.Request{AllowPartial: allowPartial}}
-	if req.Selectors, err = selector.Parse(f.match...); err != nil {
+	if req.Selectors, err = selector.Unlimited().Parse(f.match...); err != nil {
 		return req, usagef("--match: %v", err)
 	}
 	if req.Start, req.End, err = f.times.resolve(now); err != nil {

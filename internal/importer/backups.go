@@ -16,8 +16,8 @@ import (
 // A backup is a verified export of raw samples, in a file or a folder.
 //
 // Where backups of one cluster overlap, the one that began last decides. That goes for its samples,
-// and also for the lack of one, wherever it can have missed nothing: within its selectors, keys
-// and times, less its missing shards and the time that had expired. So a restore brings back
+// and also for the lack of one, wherever it can have missed nothing: within its scope, selectors,
+// keys and times, less its missing shards and the time that had expired. So a restore brings back
 // neither a value that was replaced nor one that was deleted. Where that is in doubt, it asks.
 type backup struct {
 	*input
@@ -49,7 +49,7 @@ func newBackup(in *input, m *files.Manifest, times span) (*backup, error) {
 	if in.hasManifest && !b.isDated() {
 		return b, nil
 	}
-	selectors, err := selector.Parse(m.Query.Match...)
+	selectors, err := m.Query.Selectors()
 	if err == nil {
 		b.filter, err = selector.Compile(selectors)
 	}

@@ -40,7 +40,7 @@ func newSender(ctx context.Context, cfg Config) *sender {
 		s.free <- new(writeproto.Encoder)
 	}
 	s.send = func(request *writeproto.Encoder) error {
-		answer, err := upload.Post(ctx, cfg.Cluster, cfg.Replace, request)
+		answer, err := upload.Post(ctx, cfg.Cluster, cfg.Replace, writeproto.RelabelIfAbsent, request)
 		if errors.Is(err, fetch.ErrNoChunks) {
 			s.isPlain.Store(true)
 			answer, err = postPlainly(ctx, cfg, request)
@@ -101,7 +101,7 @@ func (s *sender) finish(report *Report) error {
 // postPlainly is Post for a server that takes no chunks.
 func postPlainly(ctx context.Context, cfg Config, request *writeproto.Encoder) (all upload.Answer, err error) {
 	err = request.SendAsV1(func(part *writeproto.Encoder) error {
-		answer, err := upload.Post(ctx, cfg.Cluster, cfg.Replace, part)
+		answer, err := upload.Post(ctx, cfg.Cluster, cfg.Replace, writeproto.RelabelIfAbsent, part)
 		all.Add(answer)
 		return err
 	})

@@ -19,6 +19,12 @@ func (s *storageNode) disk(dataDir string) *status.Disk {
 	replica := s.replica.Status()
 	disk := &status.Disk{Series: replica.Series, UsedBytes: replica.DiskBytes, Version: replica.Version, IsSplitting: replica.Splitting}
 	disk.ExcerptBytes, disk.ExcerptsDue = s.replica.Excerpts()
+	if replica.UnsuppliedSeries != "" {
+		disk.AffectedSeries = append(disk.AffectedSeries, "no peer can supply "+replica.UnsuppliedSeries)
+	}
+	for _, difference := range replica.Differences {
+		disk.AffectedSeries = append(disk.AffectedSeries, "it differs "+difference)
+	}
 	if replica.Checked != nil {
 		disk.Checked = new(replica.Checked.UTC())
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -27,7 +28,7 @@ func TestAShardThatMissesASearchStaysOutOfAPartialResult(t *testing.T) {
 	t.Parallel()
 	for _, query := range []string{`idelta(({meter="m"} * 1)[2m:1m])`, `abs({meter="m"}) > 5`} {
 		req := stream.Query{PromQL: query, Step: minute, Request: stream.Request{End: minute, Shards: []int{0, 1}, AllowPartial: true}}
-		plan, err := promql.Compile(req)
+		plan, err := promql.Compile(req, selector.Unlimited())
 		if err != nil {
 			t.Fatal(err)
 		}

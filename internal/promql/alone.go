@@ -3,6 +3,7 @@ package promql
 import (
 	"context"
 
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -20,7 +21,7 @@ func (p *Plan) OpenAlone(ctx context.Context, req stream.Request, raw Opener) st
 
 // Totals returns the counts and the checksum of what OpenAlone gives for req.
 func Totals(ctx context.Context, req stream.Query, raw Opener) (series.Totals, error) {
-	plan, err := Compile(req)
+	plan, err := Compile(req, selector.Unlimited())
 	if err != nil {
 		return series.Totals{}, err
 	}

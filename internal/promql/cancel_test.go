@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
 )
@@ -22,7 +23,7 @@ var errCancelled = errors.New("cancelled")
 // as when their frames have all come. It also returns how many records the root has read.
 func runOnRoot(t *testing.T, below *tree, req stream.Query, working func(read int) error) (read int, err error) {
 	req.Shards = []int{0}
-	plan, err := promql.Compile(req)
+	plan, err := promql.Compile(req, selector.Unlimited())
 	if err != nil {
 		t.Fatalf("%s: %v", req.PromQL, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
 )
@@ -32,7 +33,7 @@ func TestAChainOfOperatorsCompilesInTimeThatGrowsNoFasterThanItsSquare(t *testin
 					chain = fmt.Sprintf(link, chain)
 				}
 				return testing.AllocsPerRun(1, func() {
-					if _, err := promql.Compile(stream.Query{PromQL: fmt.Sprintf(top, chain)}); err != nil {
+					if _, err := promql.Compile(stream.Query{PromQL: fmt.Sprintf(top, chain)}, selector.Unlimited()); err != nil {
 						t.Fatal(err)
 					}
 				})
@@ -53,7 +54,7 @@ func TestManyLabelsAboveAChainCompileQuickly(t *testing.T) {
 	query := fmt.Sprintf("sum((%s m) * on (a) group_left (%s) m)", strings.Repeat("m or ", 130), strings.Join(labels, ","))
 	var before, after syscall.Rusage
 	began := syscall.Getrusage(syscall.RUSAGE_SELF, &before)
-	_, err := promql.Compile(stream.Query{PromQL: query})
+	_, err := promql.Compile(stream.Query{PromQL: query}, selector.Unlimited())
 	if err := errors.Join(began, err, syscall.Getrusage(syscall.RUSAGE_SELF, &after)); err != nil {
 		t.Fatal(err)
 	}

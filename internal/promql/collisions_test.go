@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/dev/long"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -158,7 +159,7 @@ func TestLabelsThatAreSetOnTheRootTakeNoPassesThere(t *testing.T) {
 // readPart returns the last result of req, and the error that ends it. It stops after so many records.
 func readPart(t *testing.T, below *tree, req stream.Query, records int) (last series.Cursor, err error) {
 	req.Shards = []int{0}
-	plan, err := promql.Compile(req)
+	plan, err := promql.Compile(req, selector.Unlimited())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -221,7 +221,7 @@ func (c *compiler) selection(e *parser.VectorSelector, w *window) vector {
 		verified := c.verified[len(c.origins)]
 		v.selectors[0], o.differing, o.like = verified.selectors[0], verified.differing, verified.like
 	}
-	c.Selectors, c.origins = append(c.Selectors, matchers), append(c.origins, o)
+	c.selectors, c.origins = append(c.selectors, matchers), append(c.origins, o)
 	c.streams++
 	c.operatorBytes += foldBytes(w.Grid)
 	c.columnBytes = max(c.columnBytes, w.Grid.columnBytes())

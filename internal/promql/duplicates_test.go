@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -100,7 +101,7 @@ func TestATwinThatIsSavedDuringAQueryDoesNotCount(t *testing.T) {
 		twin := level(t, `kw{meter="m1",__unit__="kW"}`, 0, 1, 10)
 		before, after := newTree(slices.Clone(all), 1), newTree(append(all, twin), 1)
 		req := stream.Query{PromQL: query, Request: stream.Request{Shards: []int{0}}}
-		plan, err := promql.Compile(req)
+		plan, err := promql.Compile(req, selector.Unlimited())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
 )
@@ -77,7 +78,7 @@ func TestEveryWordOfTheParserIsAnsweredOrRefused(t *testing.T) {
 	for word, queries := range usesOfEveryWord(t) {
 		for _, query := range queries {
 			req := stream.Query{PromQL: query, Step: 5 * minute, Request: stream.Request{Start: 20*minute + 500, End: 60 * minute}}
-			_, err := promql.Compile(req)
+			_, err := promql.Compile(req, selector.Unlimited())
 			if slices.Contains(unsupported, word) {
 				if name, _, _ := strings.Cut(word, "_"); !fault.Is(err, fault.BadRequest) || !strings.Contains(err.Error(), name) {
 					t.Errorf("%s compiles with the error %v", query, err)

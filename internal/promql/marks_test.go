@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
 )
@@ -78,7 +79,7 @@ func TestRandomExpressionsDropTheNamesThatPrometheusDoes(t *testing.T) {
 func TestMarksInDeepSubqueriesAreRefusedAtOnce(t *testing.T) {
 	t.Parallel()
 	query := strings.Repeat(`last_over_time(label_replace(`, 50) + "abs(a) or b" + strings.Repeat(`, "__unit__", "u", "", "")[1m:1m])`, 50)
-	if _, err := promql.Compile(stream.Query{PromQL: query}); !fault.Is(err, fault.BadRequest) {
+	if _, err := promql.Compile(stream.Query{PromQL: query}, selector.Unlimited()); !fault.Is(err, fault.BadRequest) {
 		t.Errorf("the query gives %v", err)
 	}
 }

@@ -39,10 +39,13 @@ type Plan struct {
 	Text string
 	// Order is how an instant vector should be listed, or nil if that is by labels, as a stream always is.
 	Order *Order
-	// Selectors lists what the query reads.
-	Selectors []selector.Selector
 	// Zone is the request's, or nil for UTC.
 	Zone *calendar.Zone
+
+	// selectors are as the query spells them. They leave the plan only after scope has narrowed them. To narrow them
+	// any sooner would show the scope's labels in the result of absent().
+	selectors []selector.Selector
+	scope     selector.Scope
 
 	result vector
 	// rawRange is set if the query is a range selector, whose samples are the result.
@@ -77,9 +80,10 @@ type Plan struct {
 	sparse time.Duration
 }
 
-// Compile plans a request with a Query or a Step. Its errors are fault.BadRequest.
-func Compile(req stream.Query) (*Plan, error) {
-	plan := &Plan{latest: series.MaxTime}
+// Compile plans a request with PromQL or a Step. The plan reads only series in the scope. The Selectors of a request
+// without PromQL have been narrowed already, when they were parsed. The errors are fault.BadRequest.
+func Compile(req stream.Query, scope selector.Scope) (*Plan, error) {
+	plan := &Plan{latest: series.MaxTime, scope: scope}
 	plan.lookback, plan.checksLookback = cmp.Or(req.Lookback, DefaultLookback), req.CheckLookback
 	plan.allowsPartial = req.AllowPartial
 	var err error
@@ -88,7 +92,7 @@ func Compile(req stream.Query) (*Plan, error) {
 	}
 	compile := plan.compileQuery
 	if req.PromQL == "" {
-		compile = plan.compileStep
+		compile, plan.scope = plan.compileStep, selector.Unlimited()
 	}
 	if err := compile(req, req.Ticks(plan.Zone)); err != nil {
 		return nil, err
@@ -120,7 +124,7 @@ func (p *Plan) compileQuery(q stream.Query, ticks calendar.Ticks) error {
 	}
 	g, isInstant := newGrid(ticks, q.End), q.Step == 0
 	p.recompile = func() *Plan {
-		second := &Plan{Zone: p.Zone, lookback: p.lookback, allowsPartial: p.allowsPartial}
+		second := &Plan{Zone: p.Zone, scope: p.scope, lookback: p.lookback, allowsPartial: p.allowsPartial}
 		c := &compiler{Plan: second, zone: p.Zone, verified: p.origins}
 		c.query(expr, g, isInstant) // which has compiled before
 		return second
@@ -167,7 +171,7 @@ func (p *Plan) compileStep(req stream.Query, ticks calendar.Ticks) error {
 	if req.Agg == stream.TimeWeighted {
 		w.Function, w.Lookback, w.Until, p.isTimeWeighted = timeWeighted, p.lookback, req.End+1, true
 	}
-	p.Type, p.Selectors, p.latest, p.operators, p.streams = parser.ValueTypeVector, req.Selectors, req.End, 1, 1
+	p.Type, p.selectors, p.latest, p.operators, p.streams = parser.ValueTypeVector, req.Selectors, req.End, 1, 1
 	p.operatorBytes, p.columnBytes = foldBytes(g), g.columnBytes()
 	p.result = vector{grid: g, selectors: req.Selectors, stage: &stage{Operations: []operation{{Window: w}}}}
 	return CheckAgg(string(req.Agg))
@@ -188,7 +192,7 @@ func (p *Plan) CombinesSeries() bool { return p.combines }
 // UsesZone reports whether a range or an offset in req's Query would follow a zone's calendar. Its errors are Compile's.
 func UsesZone(req stream.Query) (bool, error) {
 	req.Zone, req.ZoneRules = "Europe/Oslo", "" // any zone but UTC gives the same answer
-	plan, err := Compile(req)
+	plan, err := Compile(req, selector.Unlimited())
 	return err == nil && plan.usesZone, err
 }
 

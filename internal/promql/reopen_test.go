@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
 )
@@ -29,7 +30,7 @@ func TestAPlanThatFailedAtAnyReadAnswersAlikeWhenOpenedAgain(t *testing.T) {
 		req := stream.Query{PromQL: query, Request: stream.Request{Shards: []int{0}}}
 		var want string
 		for failing := 0; ; failing++ { // the first round has no failure
-			plan, err := promql.Compile(req)
+			plan, err := promql.Compile(req, selector.Unlimited())
 			if err != nil {
 				t.Fatal(err)
 			}

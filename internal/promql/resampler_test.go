@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -40,7 +41,7 @@ func meterCase(seed uint64) (data, stream.Query, *rand.Rand) {
 // resampled is data.points by way of a Resampler. It returns the plan too, which is nil if it has no Resampling.
 func (d data) resampled(t *testing.T, req stream.Query, size int) (points []point, _ *promql.Plan) {
 	t.Helper()
-	plan, err := promql.Compile(req)
+	plan, err := promql.Compile(req, selector.Unlimited())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -83,7 +84,7 @@ func (d data) resampled(t *testing.T, req stream.Query, size int) (points []poin
 
 // warnings returns those of Plan.Open.
 func (d data) warnings(t *testing.T, req stream.Query, size int) []string {
-	plan, _ := promql.Compile(req)
+	plan, _ := promql.Compile(req, selector.Unlimited())
 	env := newTree(nil, 1).env()
 	env.Sparse = plan.NoteSparse
 	scan := func(raw stream.Request) stream.Source { return d.scan(raw, size) }
@@ -150,7 +151,7 @@ func TestOnlyOneWindowOverAShortGridIsAResampling(t *testing.T) {
 		"a filter":        {stream.Query{Step: minute, PromQL: "m > 1"}, 1, false},
 	} {
 		test.query.End = test.days*day - 1
-		plan, err := promql.Compile(test.query)
+		plan, err := promql.Compile(test.query, selector.Unlimited())
 		if got := plan.Resampling(test.query.Request) != nil; err != nil || got != test.want {
 			t.Errorf("%s: got %v and the error %v, want %v", name, got, err, test.want)
 		}
@@ -162,7 +163,7 @@ func TestAResamplerChecksEachPiece(t *testing.T) {
 	piece := stream.AppendPiece(nil, keyOf(0), steady(10, 230).Summarize(), encoder.Append(nil, steady(10, 231)))
 	for _, agg := range []stream.Agg{"", "avg"} {
 		req := stream.Query{Step: 60_000, Agg: agg, Request: stream.Request{End: 1e6}}
-		if plan, _ := promql.Compile(req); plan.Resampling(req.Request).NewResampler().Add(piece) == nil {
+		if plan, _ := promql.Compile(req, selector.Unlimited()); plan.Resampling(req.Request).NewResampler().Add(piece) == nil {
 			t.Errorf("agg %q: a changed piece was taken", agg)
 		}
 	}

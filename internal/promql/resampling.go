@@ -68,7 +68,7 @@ func (p *Plan) hasOneWindow() bool {
 func (r *Resampling) Read(req stream.Request) stream.Request {
 	read := templateOf(req)
 	read.Thin, read.ShardCount, read.Confirmed = req.Thin, req.ShardCount, req.Confirmed
-	read.Selectors, read.After, read.Through = r.plan.result.selectors, r.resumeAfter, r.span.through
+	read.Selectors, read.After, read.Through = r.plan.scope.Narrow(r.plan.result.selectors), r.resumeAfter, r.span.through
 	first, last := r.plan.timesOf(&r.window)
 	read.Start, read.End = max(first, series.MinTime), min(last, r.plan.latest)
 	return read

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
 )
@@ -14,7 +15,7 @@ import (
 // stagesOf returns a query's plan, and the requests with a stage that it sends.
 func stagesOf(t *testing.T, query string) (plan *promql.Plan, sent []stream.Request) {
 	req, empty := stream.Query{PromQL: query, Request: stream.Request{Shards: []int{0}}}, newTree(nil, 1)
-	plan, err := promql.Compile(req)
+	plan, err := promql.Compile(req, selector.Unlimited())
 	if err != nil {
 		t.Fatal(err)
 	}

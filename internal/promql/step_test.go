@@ -18,6 +18,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -81,7 +82,7 @@ func (d data) scan(req stream.Request, size int) *records {
 
 // resample answers a request with a Step from one shard. working may be nil.
 func resample(t testing.TB, req stream.Query, working func() error, raw promql.Opener) stream.Source {
-	plan, err := promql.Compile(req)
+	plan, err := promql.Compile(req, selector.Unlimited())
 	if err != nil {
 		t.Fatal(err)
 	}

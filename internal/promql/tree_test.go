@@ -219,7 +219,7 @@ func (t *tree) query(req stream.Query) (result prometheus.Matrix, plan *promql.P
 	for shard := range t.shards {
 		req.Shards = append(req.Shards, shard)
 	}
-	if plan, err = promql.Compile(req); err != nil {
+	if plan, err = promql.Compile(req, selector.Unlimited()); err != nil {
 		return nil, nil, err
 	}
 	source := t.failing(req.Request, func(rest stream.Request) stream.Source {

@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query/admission"
@@ -24,11 +25,11 @@ const (
 )
 
 // compile returns the plan of a client's request, or nil if it asks for what is stored.
-func compile(req stream.Query) (*promql.Plan, error) {
+func compile(req stream.Query, scope selector.Scope) (*promql.Plan, error) {
 	if req.PromQL == "" && req.Step == 0 {
 		return nil, nil
 	}
-	return promql.Compile(req)
+	return promql.Compile(req, scope)
 }
 
 // spareCores returns how many workers a leaf's job may have.

@@ -55,8 +55,8 @@ type streamJob struct {
 	guest    *admission.Guest // set on every other server
 	// retention is the plan's, and like it outlasts a run.
 	retention *retention
-	// scope is the client's, for the reads of its plan.
-	scope selector.Scope
+	// isLimited says that the job's output goes to a client for which only some series exist.
+	isLimited bool
 	// readAhead, if not zero, is the window that each input has from the start. A window that follows its
 	// input's rate would stay tiny in a merge of hundreds, and each small frame would wake a cold process.
 	readAhead int

@@ -59,6 +59,9 @@ func (e *Engine) run(ctx context.Context, req streamJob, out feed.Outlet, accoun
 	r := &streamRun{Engine: e, ctx: ctx, req: req, out: out, account: account, attempts: make(map[*streamAttempt]struct{})}
 	r.pump, r.timer = feed.NewPump(ctx, out, account, parking), time.NewTimer(time.Hour)
 	r.timer.Stop()
+	if req.isLimited {
+		r.pump.HideSkippedKeys(req.After)
+	}
 	r.began, r.relay = time.Now(), r.recentRelay()
 	r.quorums = quorum.Group{Server: &e.confirming, Run: r, QueryTopology: req.topology, ShardWait: req.ShardWait, Began: r.began}
 	if req.plan != nil || req.Stage != nil {

@@ -56,7 +56,7 @@ func (e *Engine) jobFor(t *topology.Topology, req stream.Query, who Client, isPr
 	if who.TaskID != "" {
 		j.Ancestors[0] = streamOfTask(who.TaskID)
 	}
-	j.retention, j.scope, j.isPruned = newRetention(t, req, who), who.Scope, isPruned
+	j.retention, j.isLimited, j.isPruned = newRetention(t, req, who), who.Scope.IsLimited(), isPruned
 	j.isSweptByRoot = isSweptByRoot(t, e.cfg.Self, who.TaskRoot)
 	if j.Tier = e.tierFor(t, req.Request, who.Plan, isPruned); !who.Task {
 		return j

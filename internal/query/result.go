@@ -26,7 +26,7 @@ type Client struct {
 	Token  string
 	Sender token.Sender
 	// Scope is the series that exist for the client. Only clients with the same Scope may share a result.
-	// Package backend refuses a query whose Scope is not stated.
+	// Package backend refuses a query whose Scope is not stated, and Open refuses selectors that it has not narrowed.
 	Scope selector.Scope
 	// Purpose says what kind of request this is, for the operator.
 	Purpose string
@@ -76,6 +76,8 @@ type Result struct {
 	gaps          *gapMemory
 }
 
+var errOutOfScope = fault.New(fault.Internal, "the query's selectors are not limited to the series that its client may see")
+
 // Open admits and starts a query. It fails with fault.MemoryBudget if the query does not
 // fit after a short wait. Ending ctx cancels the query on every tier. The caller closes the result.
 func (e *Engine) Open(ctx context.Context, req stream.Query, who Client) (*Result, error) {
@@ -87,15 +89,17 @@ func (e *Engine) Open(ctx context.Context, req stream.Query, who Client) (*Resul
 		return nil, err
 	}
 	if who.Plan == nil {
-		if who.Plan, err = compile(req); err != nil {
+		if who.Plan, err = compile(req, who.Scope); err != nil {
 			return nil, err
 		}
 	}
 	if who.Plan != nil {
-		req.Selectors = who.Plan.Selectors
+		req.Selectors = who.Plan.Selectors()
+	}
+	if !req.EveryShard && !who.Scope.Holds(req.Selectors) { // the others ask about shards, and not about series
+		return nil, errOutOfScope
 	}
 	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), query: req, who: who, part: admission.PartOf(req.Request), started: time.Now()}
-	req.Selectors = who.Scope.Narrow(req.Selectors) // a plan's reads are narrowed as they come, by readRetained
 	req.Shards = shardsToRead(t, req)
 	var isPruned bool
 	req.Shards, isPruned = e.prune(ctx, t, req, who)

@@ -147,9 +147,7 @@ type retainedRead struct {
 }
 
 // readRetained is merge for one of a plan's selectors, which may need fewer shards than they all do.
-// It is a plan's only way to stored series, so here each operand is narrowed to the client's scope.
 func (r *streamRun) readRetained(req stream.Request) stream.Source {
-	req.Selectors = r.req.scope.Narrow(req.Selectors)
 	req.Shards = ShardsOf(r.req.topology, req)
 	return &retainedRead{run: r, req: req}
 }

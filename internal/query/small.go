@@ -80,7 +80,7 @@ func (r *Result) sample(req streamJob) bool {
 	req.Shards = req.Shards[rand.N(len(req.Shards)):][:1]
 	req.Ancestors, req.Place = []uint64{r.engine.newStreamID()}, 0
 	if req.plan != nil {
-		req.plan, _ = compile(r.query) // of its own, since a plan keeps its scalars; it has compiled before
+		req.plan, _ = compile(r.query, r.who.Scope) // of its own, since a plan keeps its scalars; it has compiled before
 	}
 	d := r.runBriefly(r.ctx, req, sampleBytes)
 	d.close()

@@ -44,7 +44,7 @@ func TestATallyIsThatOfTheSamples(t *testing.T) {
 	for _, match := range []string{"m", `{id=~".*7"}`, "none"} {
 		for _, end := range []int64{chunk.Window + 1, 9 * chunk.Window, series.MaxTime} {
 			for _, bounds := range []stream.Bounds{{}, inside, {}} {
-				req := stream.Request{Selectors: must(selector.Parse(match)), Start: 1, End: end, After: bounds.After, Through: bounds.Through}
+				req := stream.Request{Selectors: must(selector.Unlimited().Parse(match)), Start: 1, End: end, After: bounds.After, Through: bounds.Through}
 				var want stream.Tally
 				for piece, err := range stream.All(answer(req)) {
 					want.Add(must(piece, err).Key(), must(piece.Samples(new(chunk.Decoder))).Summarize())
@@ -79,7 +79,7 @@ func TestALateSampleCostsATallyOnlyItsPeriod(t *testing.T) {
 	server.tallies.cores = semaphore.NewWeighted(8)
 	for _, want := range []int64{365, 32, 32} {
 		r := &recorder{reader: reader{t: t, credit: flow.NewCredit(flow.Grant{Bytes: frameBytes, Frame: frameBytes})}}
-		req := stream.Request{Selectors: must(selector.Parse("m")), End: 365*chunk.Window - 1, Tally: new(stream.Bounds)}
+		req := stream.Request{Selectors: must(selector.Unlimited().Parse("m")), End: 365*chunk.Window - 1, Tally: new(stream.Bounds)}
 		err := server.serve(t.Context(), feed.OpenRequest{Request: req}, r)
 		if got := daysRead.Swap(0); err != nil || got != want {
 			t.Errorf("after %d late samples it read %d days, and not %d: %v", len(late), got, want, err)

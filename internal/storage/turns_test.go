@@ -94,7 +94,7 @@ func TestTurnsDoNotChangeAnAnswer(t *testing.T) {
 			},
 		}}
 		answer := func(req stream.Request) []byte {
-			opens, req.Selectors = 0, must(selector.Parse(`{__name__=~".+"}`))
+			opens, req.Selectors = 0, must(selector.Unlimited().Parse(`{__name__=~".+"}`))
 			r := &recorder{reader: reader{t: t, credit: flow.NewCredit(flow.Grant{Bytes: frameBytes, Frame: frameBytes})}}
 			if err := server.serve(t.Context(), feed.OpenRequest{Request: req}, r); err != nil {
 				t.Fatal(err)

@@ -213,7 +213,7 @@ func (c *cursor) tenSeries(from int64) (match string, totals series.Totals) {
 }
 
 func compile(match []string) (selector.Filter, error) {
-	selectors, err := selector.Parse(match...)
+	selectors, err := selector.Unlimited().Parse(match...)
 	if err != nil {
 		return nil, err
 	}

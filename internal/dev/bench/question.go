@@ -83,7 +83,7 @@ func (d *dataset) answer(ctx context.Context, q *question) (answer, error) {
 	if q.step == 0 {
 		req.Start = q.end
 	}
-	plan, err := promql.Compile(req)
+	plan, err := promql.Compile(req, selector.Unlimited())
 	if err != nil {
 		return nil, err
 	}

@@ -175,7 +175,7 @@ func (d *dataset) expect(req stream.Query) (points []point) {
 
 // evaluate runs req's plan on one shard.
 func evaluate(req stream.Query, raw promql.Opener) stream.Source {
-	plan, err := promql.Compile(req)
+	plan, err := promql.Compile(req, selector.Unlimited())
 	if err != nil {
 		panic(err)
 	}

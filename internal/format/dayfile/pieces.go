@@ -63,7 +63,7 @@ func (x *Index) EachPiece(visit func(row *Row, encoded []byte) error) error {
 			}
 			encoded := from.data[row.Offset-from.start:][:row.Size]
 			if found, err := decoder.Summarize(encoded); checksum(encoded) != row.Checksum || err != nil || found != row.Summary {
-				err := x.files[row.File].blame(damaged(fmt.Sprintf("the chunk of %v is not as its index says", row.Key)))
+				err := x.files[row.File].blame(damaged(fmt.Sprintf("the chunk at byte %d is not as its index says", row.Offset)))
 				if !x.passesOver(row.File, err) {
 					return err
 				}

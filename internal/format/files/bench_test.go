@@ -35,7 +35,7 @@ func nightly(tb testing.TB, shape string) (stretches [][]stream.Record) {
 	}
 	cfg := topology.Synthetic{Series: 1_500_000_000, Seed: 1, Noise: shape == "noise"}
 	fleet, generator := synthetic.NewFleet(cfg), synthetic.New(cfg, 1, 0, 0)
-	selectors, err := selector.Parse(`{plan="p07"}`)
+	selectors, err := selector.Unlimited().Parse(`{plan="p07"}`)
 	check(tb, err)
 	filter, err := selector.Compile(selectors)
 	check(tb, err)

@@ -21,6 +21,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -119,6 +120,15 @@ type Query struct {
 	AfterTime *int64 `json:"after_time,omitempty"`
 	// ZoneRules are those that Zone was given, as calendar.Zone writes them. Earlier releases wrote none.
 	ZoneRules string `json:"tz_rules,omitempty"`
+}
+
+// Selectors returns those of the series that an export without PromQL has asked for, within its Scope.
+func (q Query) Selectors() ([]selector.Selector, error) {
+	scope, err := selector.ScopeFromString(q.Scope)
+	if err != nil {
+		return nil, err
+	}
+	return scope.Parse(q.Match...)
 }
 
 // HasSteps is false for raw samples.

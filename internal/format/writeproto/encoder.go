@@ -103,3 +103,22 @@ func SetHeaders(h http.Header) {
 	h.Set("Content-Type", protobufType)
 	h.Set("X-Prometheus-Remote-Write-Version", "0.1.0")
 }
+
+// RelabelHeader says in a request how far a proxy's extra_label may change its series. A series that it would change
+// any further is refused. Without the header, an extra label takes the place of the sender's.
+const RelabelHeader = "X-Sluice-Relabel"
+
+// Relabel is a value of RelabelHeader.
+type Relabel string
+
+const (
+	// RelabelNever is for samples that go back into the series that they came from, as in a restore.
+	RelabelNever Relabel = "never"
+	// RelabelIfAbsent lets a series get a label that it lacks. To change a value could merge two series.
+	RelabelIfAbsent Relabel = "if-absent"
+)
+
+// Allows reports whether a label that has the value was, which is empty if it is absent, may get the value now.
+func (r Relabel) Allows(was []byte, now string) bool {
+	return r == "" || string(was) == now || r == RelabelIfAbsent && len(was) == 0
+}

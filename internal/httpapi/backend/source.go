@@ -17,7 +17,6 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/token"
@@ -44,9 +43,6 @@ func EngineOpener(engine *query.Engine) Opener {
 	return func(ctx context.Context, req stream.Query, who query.Client) (Source, error) {
 		if !who.Scope.IsStated() {
 			return nil, errNoScope
-		}
-		if err := params.CheckNarrowed(who.Scope, req.Selectors); err != nil {
-			return nil, err
 		}
 		if who.Token = cmp.Or(who.Token, token.NameOf(ctx)); !who.Task {
 			who.Sender = token.SenderOf(ctx)

@@ -1,7 +1,6 @@
 package export
 
 import (
-	"cmp"
 	"net/http"
 	"strconv"
 	"time"
@@ -22,12 +21,12 @@ func (s *server) serveDaily(w http.ResponseWriter, _ *http.Request, form *params
 		return fault.New(fault.BadRequest, "date_tz: %.200v", err)
 	}
 	isNamed := form.Get("name") != ""
-	if err := cmp.Or(form.RefuseUnread(), params.CheckNarrowed(q.who.Scope, q.req.Selectors)); err != nil {
+	if err := form.RefuseUnread(); err != nil {
 		return err
 	}
 	var jobs []daily.Job
 	for _, r := range tallyReads(q.req, q.plan) {
-		if read, ok := day.Read(q.who.Scope.Narrow(r.Selectors), r.Start, r.End); ok && len(jobs) < daily.MaxServed {
+		if read, ok := day.Read(r.Selectors, r.Start, r.End); ok && len(jobs) < daily.MaxServed {
 			jobs = append(jobs, daily.Job{Read: read, Days: min(days, daily.MaxDays), Recurs: isNamed, Heard: time.Now().UnixMilli()})
 		}
 	}

@@ -3,7 +3,6 @@ package ingest
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"slices"
@@ -44,7 +43,7 @@ func (s *server) replace(r *http.Request, reader *body.Reader, format format, ta
 		return err
 	}
 	return s.withTicket(r.Context(), r.Header.Get(writeproto.TicketHeader), write.Edit{
-		Scope: scope, Hash: sha256.Sum256(m.content.Bytes), BodyBytes: m.bodyBytes, Upload: time.Since(began), Run: run,
+		Scope: scope, Hash: m.hash(), BodyBytes: m.bodyBytes, Upload: time.Since(began), Run: run,
 	})
 }
 

@@ -1,13 +1,16 @@
 package ingest
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/gateway"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -16,12 +19,16 @@ import (
 	"kestrelgrid.example/sluice/internal/model/token"
 )
 
-var errOutOfScope = errors.New("the token may not write this series")
+var (
+	errOutOfScope = errors.New("the token may not write this series")
+	errRelabelled = errors.New("a proxy's extra_label would save these samples in another series")
+)
 
 // A writeScope says which series a request may write. The zero writeScope allows none.
 type writeScope struct {
-	// extra are a proxy's labels, which take the place of the sender's.
-	extra []series.Label
+	// extra are a proxy's labels, which take the place of the sender's as far as relabel allows.
+	extra   []series.Label
+	relabel writeproto.Relabel
 	// filter picks the series, with those labels, that a limited token may write.
 	filter      selector.Filter
 	isUnlimited bool
@@ -37,6 +44,7 @@ func scopeOf(r *http.Request) (s writeScope, err error) {
 			return s, fault.New(fault.BadRequest, "extra_label gives %.64q two values", label.Name)
 		}
 	}
+	s.relabel = writeproto.Relabel(r.Header.Get(writeproto.RelabelHeader))
 	sender := token.SenderOf(r.Context())
 	s.filter, s.isUnlimited = sender.Filter(), !sender.IsLimited()
 	return s, nil
@@ -65,13 +73,16 @@ func (s writeScope) apply(next decoder) decoder {
 		if err != nil {
 			return nil, nil, err
 		}
-		for i := 0; i < len(s.extra) && err == nil; i++ {
+		mayRelabel := s.mayRelabel(key)
+		for i := 0; i < len(s.extra) && mayRelabel && err == nil; i++ {
 			keys[i%2], err = key.AppendWith(keys[i%2][:0], s.extra[i].Name, []byte(s.extra[i].Value))
 			key = keys[i%2]
 		}
 		switch current, refusal.Samples = key, samples.Len(); {
 		case err != nil:
 			refusal.Reason, refusal.Cause = gateway.BadLabels, err
+		case !mayRelabel:
+			refusal.Reason, refusal.Cause = reasonOutOfScope, errRelabelled
 		case !s.isUnlimited && !s.filter.Matches(key):
 			refusal.Reason, refusal.Cause = reasonOutOfScope, errOutOfScope
 		default:
@@ -81,13 +92,18 @@ func (s writeScope) apply(next decoder) decoder {
 	}
 }
 
-// refuseOutOfScope fails if m has a series that its token may not write. It must come before the first Read.
+// mayRelabel reports whether the sender lets the extra labels be set on a series.
+func (s writeScope) mayRelabel(key series.Key) bool {
+	return s.relabel == "" || !slices.ContainsFunc(s.extra, func(l series.Label) bool { return !s.relabel.Allows(key.Get(l.Name), l.Value) })
+}
+
+// refuseOutOfScope fails if m has a series that it may not write. It must come before the first Read.
 func (m *message) refuseOutOfScope() (err error) {
-	if m.allowed.isUnlimited {
+	if m.allowed.isUnlimited && len(m.allowed.extra) == 0 {
 		return nil
 	}
 	for !errors.Is(err, io.EOF) {
-		if _, _, err = m.next(); errors.Is(err, errOutOfScope) {
+		if _, _, err = m.next(); errors.Is(err, errOutOfScope) || errors.Is(err, errRelabelled) {
 			return respond.Reject(http.StatusForbidden, "%v, so nothing was replaced", err)
 		}
 	}
@@ -110,4 +126,18 @@ func skipMadeUp(next decoder, format inventiveFormat) decoder {
 			}
 		}
 	}
+}
+
+// hash tells m from any other write. The same body with other extra labels is a write to other series.
+func (m *message) hash() [sha256.Size]byte {
+	labels := make([]string, len(m.allowed.extra))
+	for i, label := range m.allowed.extra {
+		labels[i] = label.Name + "=" + label.Value
+	}
+	body := sha256.Sum256(m.content.Bytes)
+	if len(labels) == 0 {
+		return body
+	}
+	slices.Sort(labels) // a proxy adds its labels again to a request that repeats them
+	return sha256.Sum256(fmt.Appendf(body[:], "%q", slices.Compact(labels)))
 }

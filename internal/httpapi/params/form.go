@@ -38,6 +38,9 @@ type Form struct {
 	declared map[string]bool
 	// unreadable is set if values may lack a parameter of the scope.
 	unreadable error
+	// relayed is the scope that another node has passed on with the parameters. scope is what Scope has found.
+	// Each is the zero Scope until there is one.
+	relayed, scope selector.Scope
 
 	ctx    context.Context // of the request
 	ledger *flow.Ledger
@@ -110,9 +113,9 @@ func ReadUpTo(limit int64, w http.ResponseWriter, r *http.Request, ledger *flow.
 	return f, nil
 }
 
-// FromValues is Read for parameters that came in a call from another node.
-func FromValues(ctx context.Context, values url.Values, ledger *flow.Ledger) (f *Form, err error) {
-	f = &Form{values: values, ctx: ctx, ledger: ledger}
+// FromValues is Read for parameters that came in a call from another node, which has found its client to have the given scope.
+func FromValues(ctx context.Context, values url.Values, scope selector.Scope, ledger *flow.Ledger) (f *Form, err error) {
+	f = &Form{values: values, relayed: scope, ctx: ctx, ledger: ledger}
 	f.memory, err = ledger.Reserve(flow.Forms, formCopies*int64(len(values.Encode())))
 	return f, err
 }
@@ -133,28 +136,40 @@ func (f *Form) Bytes() int64 { return f.memory.Bytes() }
 // Release gives f's reservation back. It may be called again.
 func (f *Form) Release() { f.memory.Release() }
 
-// Selectors parses the match[] parameters, of which there may be none.
+// Selectors parses the match[] parameters, of which there may be none, and narrows them to the request's Scope.
 func (f *Form) Selectors() ([]selector.Selector, error) {
 	memory, err := f.reserveParser(f.All("match[]"), lexed.checkAsSelectors)
 	if err != nil {
 		return nil, err
 	}
 	defer memory.Release()
-	return selector.Parse(f.All("match[]")...)
+	asked, err := selector.Unlimited().Parse(f.All("match[]")...)
+	if err != nil {
+		return nil, err
+	}
+	return f.Narrow(asked...)
 }
 
-// Plan compiles a request with a Query or a Step, and sets req.Selectors to those that it reads.
+// Plan compiles a request with a Query or a Step within the request's Scope, and sets req.Selectors to those that it reads.
 func (f *Form) Plan(req *stream.Query) (*promql.Plan, error) {
+	scope, err := f.Scope()
+	if err != nil {
+		return nil, err
+	}
 	memory, err := f.reserveParser([]string{req.PromQL}, lexed.checkAsQuery)
 	if err != nil {
 		return nil, err
 	}
 	defer memory.Release()
-	plan, err := promql.Compile(*req)
+	plan, err := promql.Compile(*req, scope)
 	if err == nil {
-		req.Selectors = plan.Selectors
+		err = checkNarrowed(scope, plan.SelectorsSize())
 	}
-	return plan, err
+	if err != nil {
+		return nil, err
+	}
+	req.Selectors = plan.Selectors()
+	return plan, nil
 }
 
 // Duration returns the named parameter, or otherwise if it is absent.

@@ -67,8 +67,8 @@ func TestParsingTakesWhatWasReserved(t *testing.T) {
 				check func(lexed) (int64, error)
 				parse func()
 			}{
-				{lexed.checkAsSelectors, func() { _, _ = selector.Parse(texts...) }},
-				{lexed.checkAsQuery, func() { _, _ = promql.Compile(stream.Query{PromQL: texts[0]}) }},
+				{lexed.checkAsSelectors, func() { _, _ = selector.Unlimited().Parse(texts...) }},
+				{lexed.checkAsQuery, func() { _, _ = promql.Compile(stream.Query{PromQL: texts[0]}, selector.Unlimited()) }},
 			} {
 				memory, err := f.reserveParser(texts, way.check)
 				if err != nil {

@@ -23,7 +23,21 @@ const maxExtraMatchers, maxExtraBytes = 64, 32 << 10
 // A proxy adds its parameters to those of a client that it does not trust. So each one only narrows. In VictoriaMetrics
 // a second extra_filters[] widens the first, so it is refused here, and not given another meaning.
 func (f *Form) Scope() (selector.Scope, error) {
+	if !f.scope.IsStated() {
+		scope, err := f.readScope()
+		if err != nil {
+			return selector.Scope{}, err
+		}
+		f.scope = scope
+	}
+	return f.scope, nil
+}
+
+func (f *Form) readScope() (selector.Scope, error) {
 	scope := token.SenderOf(f.ctx).Scope()
+	if f.relayed.IsLimited() {
+		scope = scope.Within(f.relayed)
+	}
 	extra, err := f.ExtraLabels()
 	if err != nil {
 		return selector.Scope{}, err
@@ -100,12 +114,26 @@ func (f *Form) RefuseScope() error {
 	return f.unreadable
 }
 
-// CheckNarrowed applies the limits on selectors to what a scope makes of them.
-func CheckNarrowed(scope selector.Scope, selectors []selector.Selector) error {
-	if !scope.IsLimited() {
-		return nil
+// Narrow limits selectors that did not come as text to the request's Scope.
+func (f *Form) Narrow(asked ...selector.Selector) ([]selector.Selector, error) {
+	scope, err := f.Scope()
+	if err != nil {
+		return nil, err
 	}
-	if err := checkLimits(scope.NarrowedSize(selectors)); err != nil {
+	return Narrow(scope, asked...)
+}
+
+// Narrow is scope.Narrow, within the limits on selectors.
+func Narrow(scope selector.Scope, asked ...selector.Selector) ([]selector.Selector, error) {
+	if err := checkNarrowed(scope, scope.NarrowedSize(selector.SizeOf(asked))); err != nil {
+		return nil, err
+	}
+	return scope.Narrow(asked), nil
+}
+
+// checkNarrowed applies the limits on selectors to the size that a scope has given them.
+func checkNarrowed(scope selector.Scope, size selector.Size) error {
+	if err := checkLimits(size); err != nil && scope.IsLimited() {
 		return badRequest("once each selector is limited to the series that you may see, %v", err)
 	}
 	return nil

@@ -60,7 +60,7 @@ func (s *server) deleteSeries(w http.ResponseWriter, r *http.Request) error {
 			size, maxDeletionBytes)
 	}
 	req, err := s.listRequest(form, stream.Keys, "")
-	if err := cmp.Or(err, form.RefuseUnread()); err != nil || req.Start > req.End { // so would a misspelt bound
+	if err := cmp.Or(err, form.RefuseScope(), form.RefuseUnread()); err != nil || req.Start > req.End { // so would a misspelt bound
 		return err
 	}
 	for _, m := range slices.Concat(req.Selectors...) {

@@ -112,7 +112,9 @@ func (s *server) listRequest(form *params.Form, content stream.Content, label st
 		if content == stream.Keys {
 			return req, fault.New(fault.BadRequest, "no match[] parameter provided")
 		}
-		selectors = []selector.Selector{{}}
+		if selectors, err = form.Narrow(selector.Selector{}); err != nil {
+			return req, err
+		}
 	}
 	start, err := listTime(form, "start", series.MinTime)
 	if err != nil {

@@ -129,7 +129,11 @@ func (s *server) answer(
 func (s *server) withSource(
 	ctx context.Context, client readClient, q readproto.Query, out *respond.Writer, use func(backend.Source) error,
 ) error {
-	req := s.request([]selector.Selector{q.Selector}, q.Start, q.End)
+	selectors, err := params.Narrow(client.scope, q.Selector)
+	if err != nil {
+		return err
+	}
+	req := s.request(selectors, q.Start, q.End)
 	if req.Start > req.End {
 		return nil
 	}

@@ -251,7 +251,9 @@ func TestModelOfTheCache(t *testing.T) {
 
 const modelQueries = 150
 
-func compile(req *stream.Query) (*promql.Plan, error) { return promql.Compile(*req) }
+func compile(req *stream.Query) (*promql.Plan, error) {
+	return promql.Compile(*req, selector.Unlimited())
+}
 
 func newCluster(r *rand.Rand) (*cluster, *Cache) {
 	c := &cluster{Rand: r, series: map[string]map[int64]float64{}, cutoff: series.MinTime, last: map[string]stream.Tally{}, versionUnit: day}
@@ -289,7 +291,7 @@ func runModel(t *testing.T, r *rand.Rand, expression string) *Cache {
 
 		// The query sees what happens before its computation only if it computes those steps.
 		want, isRaced := c.right(t.Context(), req), c.before != nil
-		who := query.Client{Plan: must(promql.Compile(req))}
+		who := query.Client{Plan: must(promql.Compile(req, selector.Unlimited()))}
 		result := must(cache.Open(t.Context(), req, who, compile))
 		got, err := describe(result.Records(), who.Plan)
 		if id, isRemembered := result.ID(); isRemembered {

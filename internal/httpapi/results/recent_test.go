@@ -52,14 +52,14 @@ func lastHour(expression string) stream.Query {
 
 // right computes an answer without a cache.
 func (c *cluster) right(ctx context.Context, req stream.Query) string {
-	plan := must(promql.Compile(req))
+	plan := must(promql.Compile(req, selector.Unlimited()))
 	raw := func(req stream.Request) stream.Source { return new(c.pieces(stream.Query{Request: req})) }
 	return must(describe(backend.Records(ctx, &frames{Source: plan.OpenAlone(ctx, req.Request, raw)}), plan))
 }
 
 func ask(ctx context.Context, cache *Cache, req stream.Query, scope selector.Scope) string {
 	who := query.Client{Plan: must(compile(&req)), Scope: scope}
-	req.Selectors = who.Plan.Selectors
+	req.Selectors = who.Plan.Selectors()
 	result := must(cache.Open(ctx, req, who, compile))
 	defer result.Close()
 	return must(describe(result.Records(), who.Plan))

@@ -234,7 +234,7 @@ func (b *Batcher) computeTogether(ctx context.Context, id queryID, together *bat
 
 func (o *outcome) compute(ctx context.Context, cache *Cache, q question) (err error) {
 	// The member's own compiler ends with its request, and its plan is for one run.
-	q.compile = func(req *stream.Query) (*promql.Plan, error) { return promql.Compile(*req) }
+	q.compile = func(req *stream.Query) (*promql.Plan, error) { return promql.Compile(*req, q.who.Scope) }
 	if o.plan, err = q.compile(&q.req); err != nil {
 		return err
 	}

@@ -82,6 +82,9 @@ type Disk struct {
 	IsSplitting bool `json:"splitting,omitempty"`
 	// Log is set if the replica is ready.
 	Log result.Log `json:"log,omitzero"`
+	// AffectedSeries says in which series it has damage that no peer can mend, or differs from a peer.
+	// The node's Reason cannot, since that is public.
+	AffectedSeries []string `json:"affected_series,omitempty"`
 	// SetAside lists the folders with stores that the replica no longer uses, and that no deletion reaches.
 	SetAside []string `json:"set_aside,omitempty"`
 	// Checked is when the scrub last read all of the store, if it has since the node started.

@@ -232,7 +232,11 @@ func nodeRows(nodes []Node) (rows [][]string) {
 		} else {
 			row = append(row, "-", "-", "-", "-", "-")
 		}
-		rows = append(rows, append(row, n.Describe()))
+		state := []string{n.Describe()}
+		if n.Disk != nil {
+			state = append(state, n.Disk.AffectedSeries...)
+		}
+		rows = append(rows, append(row, strings.Join(state, "; ")))
 	}
 	return rows
 }

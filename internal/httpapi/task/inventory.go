@@ -31,7 +31,7 @@ func (s *server) serveInventory(answer func(context.Context, stream.Query, query
 		}
 		defer form.Release()
 		req, plan, err := form.ExportPlan(s.Topology, "")
-		if err := cmp.Or(err, form.RefuseUnread()); err != nil {
+		if err := cmp.Or(err, form.RefuseScope(), form.RefuseUnread()); err != nil {
 			return err
 		}
 		if plan != nil || req.AllowPartial || !req.After.IsZero() || len(req.Through) > 0 {

@@ -41,11 +41,6 @@ var errScopedDay = fault.New(fault.BadRequest, "backups and restores are of all 
 // scopeOf returns the series that a task may read: those that its root and its own parameters allow.
 func scopeOf(t task.Task, form *params.Form) (selector.Scope, error) {
 	scope, err := form.Scope()
-	if err == nil && len(t.Scope) > 0 {
-		var allowed selector.Scope
-		allowed, err = selector.ParseScope(t.Scope...)
-		scope = scope.Within(allowed)
-	}
 	if err == nil && t.Day != nil && scope.IsLimited() {
 		err = errScopedDay
 	}

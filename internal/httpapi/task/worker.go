@@ -20,6 +20,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -171,7 +172,11 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 	if err := s.Cancelled.Check(t.Job); err != nil {
 		return task.Outcome{}, err
 	}
-	form, err := params.FromValues(ctx, t.Parameters, s.Ledger)
+	granted, err := selector.ParseScope(t.Scope...)
+	if err != nil {
+		return task.Outcome{}, err
+	}
+	form, err := params.FromValues(ctx, t.Parameters, granted, s.Ledger)
 	if err != nil {
 		return task.Outcome{}, err
 	}

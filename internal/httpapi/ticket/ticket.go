@@ -13,8 +13,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -61,7 +61,11 @@ func curlCommand(r *http.Request, data string) string {
 			words = append(words, "-H", ShellQuote(name+": "+value))
 		}
 	}
-	return strings.Join(append(words, data, ShellQuote(fmt.Sprintf("%s://%s%s", scheme, r.Host, r.URL.Path))), " ")
+	target := url.URL{Scheme: scheme, Host: r.Host, Path: r.URL.Path}
+	if r.URL.Path == writeproto.ReplacePath { // its extra_label decides which series it changes; a deletion's parameters are in data
+		target.RawQuery = r.URL.Query().Encode()
+	}
+	return strings.Join(append(words, data, ShellQuote(target.String())), " ")
 }
 
 // ShellQuote returns text as one word of a POSIX shell.

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/priority"
 	"kestrelgrid.example/sluice/internal/base/quiet"
 	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -78,6 +79,9 @@ type Pump struct {
 	reviewed         time.Time
 	sent             int64 // bytes, since the last review
 
+	// shown is the position of the last record with content. It is nil unless HideSkippedKeys has been called.
+	shown *series.Cursor
+
 	keyBytes           int // memory for rest
 	required, borrowed int // memory for frames
 	frame              *flow.Buffer
@@ -108,6 +112,11 @@ func NewPump(ctx context.Context, out Outlet, account *flow.Account, parking Par
 // DeferCopies lets the pump copy records on other cores. The caller promises that each
 // record of its source stays valid until the source passes the record's buffer to Release.
 func (p *Pump) DeferCopies() { p.defers = !p.oneCore }
+
+// HideSkippedKeys keeps out of the frames the keys of series that a scan has only passed over, and which the receiver may
+// have no right to see. A Progress record then has no key. A Gap has the position of the last record before it, or else
+// start. That marks the same gap, since the shard had nothing to send in between.
+func (p *Pump) HideSkippedKeys(start series.Cursor) { p.shown = new(start.Clone()) }
 
 // Release takes over a buffer that the source has finished with.
 func (p *Pump) Release(buffer *flow.Buffer) {
@@ -185,6 +194,10 @@ func (p *Pump) run(open Opener) error {
 }
 
 func (p *Pump) put(record stream.Record) error {
+	if p.shown != nil && record.Kind() == stream.Gap {
+		p.advanceCursor()
+		record = stream.AppendGap(nil, record.Shard(), *p.shown)
+	}
 	if err := p.account.Raise(&p.keyBytes, KeyBytes(record)); err != nil {
 		return err
 	}
@@ -256,6 +269,9 @@ func (p *Pump) progress(record stream.Record) error {
 		p.rest.After.Set(record.Position())
 		p.closeSource()
 	case due:
+		if p.shown != nil {
+			record = noPosition
+		}
 		size, err := p.room(len(record))
 		if size > 0 {
 			p.frame = flow.NewBuffer(len(record))
@@ -287,7 +303,7 @@ func (p *Pump) append(record stream.Record) {
 	p.frame.Bytes = append(p.frame.Bytes, record...)
 	if record.Kind() == stream.Gap {
 		p.rest.DropShard(record.Shard())
-	} else if record.Kind() != stream.Edit {
+	} else if isHint := record.Kind() == stream.Progress && len(record.Key()) == 0; !isHint && record.Kind() != stream.Edit {
 		p.last = p.frame.Bytes[at:]
 	}
 }
@@ -296,6 +312,9 @@ func (p *Pump) append(record stream.Record) {
 func (p *Pump) advanceCursor() {
 	if p.last != nil {
 		p.rest.After.Set(p.last.Position())
+		if p.shown != nil {
+			p.shown.Set(p.last.Position())
+		}
 		p.last = nil
 	}
 }

@@ -36,7 +36,7 @@ func TestWhichJobsAreServed(t *testing.T) {
 				now = now.Add(pause)
 				continue
 			}
-			selectors, _ := selector.Parse(strings.Trim(word, "!"))
+			selectors, _ := selector.Unlimited().Parse(strings.Trim(word, "!"))
 			run := Job{Read: Read{Selectors: selectors}, Days: 1, Recurs: strings.Contains(word, "!"), Heard: now.UnixMilli()}
 			known, _ = Learn(known, run)
 			if _, hasChanged := Learn(known, run); hasChanged || len(known) > maxRemembered {
@@ -82,7 +82,7 @@ func TestCostlyReadsAreNotLearned(t *testing.T) {
 		`{id=~".*a.{40}b"}`: 0,
 		"week":              -7 * calendar.Day,
 	} {
-		selectors, err := selector.Parse(text)
+		selectors, err := selector.Unlimited().Parse(text)
 		if _, ok := day.Read(selectors, start, calendar.Day-1); ok || err != nil {
 			t.Errorf("%.30s from %d is learned, with %v", text, start, err)
 		}

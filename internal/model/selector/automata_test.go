@@ -135,7 +135,7 @@ func TestNestedWildcardsEnd(t *testing.T) {
 }
 
 func TestACancelledCompilationBuildsNoTableAndStillMatches(t *testing.T) {
-	selectors, err := Parse(`{id=~".*a.*b[0-9]+"}`)
+	selectors, err := Unlimited().Parse(`{id=~".*a.*b[0-9]+"}`)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,7 +4,7 @@ import "testing"
 
 func TestOnlyFiltersWithoutACommonSeriesExcludeEachOther(t *testing.T) {
 	filterOf := func(texts ...string) Filter {
-		selectors, err := Parse(texts...)
+		selectors, err := Unlimited().Parse(texts...)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -139,7 +139,7 @@ func prometheusMatches(pattern, value string) bool {
 
 func TestImplies(t *testing.T) {
 	filter := func(texts string) Filter {
-		selectors, err := Parse(strings.Split(texts, " or ")...)
+		selectors, err := Unlimited().Parse(strings.Split(texts, " or ")...)
 		if err != nil {
 			t.Fatal(err)
 		}

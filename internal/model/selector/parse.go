@@ -13,9 +13,9 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
-// Parse reads PromQL selectors, or Everything. As in Prometheus, each needs a
+// Parse reads PromQL selectors, or Everything, and returns them narrowed to s. As in Prometheus, each needs a
 // matcher that refuses the empty string. It parses regular expressions, and compiles none.
-func Parse(texts ...string) ([]Selector, error) {
+func (s Scope) Parse(texts ...string) ([]Selector, error) {
 	selectors := make([]Selector, len(texts))
 	for i, text := range texts {
 		if text == Everything {
@@ -31,7 +31,7 @@ func Parse(texts ...string) ([]Selector, error) {
 		}
 		selectors[i] = matchers
 	}
-	return selectors, nil
+	return s.Narrow(selectors), nil
 }
 
 // parse reads one selector, and reports whether any of its matchers refuses the empty string.

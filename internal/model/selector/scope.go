@@ -2,6 +2,7 @@ package selector
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -13,7 +14,8 @@ import (
 //
 // A scope takes effect by rewriting selectors. For a token limited to {region="north"} or {region="east"},
 // a read of {feeder="f1"} becomes one of {feeder="f1",region="north"} and {feeder="f1",region="east"}.
-// So no node below the client's server needs to know of scopes, and no other series ever leaves storage.
+// That happens where text becomes selectors, in [Scope.Parse] and promql.Compile. So whatever is derived from them, such
+// as a choice of shards or a tally, keeps to the scope without knowing of it, and no other series' samples leave storage.
 //
 // A Scope does not change. The zero Scope is not stated, and a server refuses a query that has it.
 type Scope struct {
@@ -52,9 +54,23 @@ func (s Scope) Narrow(selectors []Selector) (narrowed []Selector) {
 	return narrowed
 }
 
-// NarrowedSize returns the size of what Narrow would return.
-func (s Scope) NarrowedSize(selectors []Selector) Size {
-	asked, allowed := SizeOf(selectors), SizeOf(s.anyOf)
+// Holds reports whether each of the selectors has been narrowed to s.
+func (s Scope) Holds(selectors []Selector) bool {
+	isOutside := func(asked Selector) bool { return !slices.ContainsFunc(s.anyOf, asked.hasAll) }
+	return !s.IsLimited() || !slices.ContainsFunc(selectors, isOutside)
+}
+
+// hasAll reports whether s has every matcher of other.
+func (s Selector) hasAll(other Selector) bool {
+	return !slices.ContainsFunc(other, func(m Matcher) bool { return !slices.Contains(s, m) })
+}
+
+// NarrowedSize returns the size that Narrow would give to selectors of the size asked.
+func (s Scope) NarrowedSize(asked Size) Size {
+	if !s.IsLimited() {
+		return asked
+	}
+	allowed := SizeOf(s.anyOf)
 	return Size{
 		Selectors: asked.Selectors * allowed.Selectors,
 		Matchers:  asked.Matchers*allowed.Selectors + allowed.Matchers*asked.Selectors,
@@ -76,7 +92,24 @@ func (s Scope) Texts() []string {
 }
 
 // String returns the whole scope as text. Scopes with the same text hold the same series, so it serves in the key of a cache.
-func (s Scope) String() string { return strings.Join(s.Texts(), " or ") }
+func (s Scope) String() string { return strings.Join(s.Texts(), orText) }
+
+const orText = " or "
+
+// alternativeText matches one selector in the result of String. Its names and values may hold braces, within quotes.
+var alternativeText = regexp.MustCompile(`\{(?:[^"}]|"(?:[^"\\]|\\.)*")*\}`)
+
+// ScopeFromString returns the limited scope whose String is text. Manifests and servers leave out an unlimited one, so no text means that.
+func ScopeFromString(text string) (Scope, error) {
+	if text == "" {
+		return Unlimited(), nil
+	}
+	texts := alternativeText.FindAllString(text, -1)
+	if strings.Join(texts, orText) != text {
+		return Scope{}, fault.New(fault.BadRequest, "the scope %.200q is not a list of selectors", text)
+	}
+	return ParseScope(texts...)
+}
 
 // Within returns the scope of the series that are both in s and in other.
 func (s Scope) Within(other Scope) Scope { return s.And(other.anyOf...) }

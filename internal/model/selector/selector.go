@@ -1,13 +1,13 @@
 // Package selector parses PromQL series selectors and matches keys against them.
 //
-// Selectors come from clients, and a short regular expression can compile to megabytes. So [Parse] compiles nothing,
+// Selectors come from clients, and a short regular expression can compile to megabytes. So parsing compiles nothing,
 // [Expand] measures what compiling would take, and a caller reserves that before it makes a [Filter]. A match takes
 // time linear in the value.
 //
-//	selectors, err := selector.Parse(`kw{feeder=~"f1|f2"}`)
+//	selectors, err := scope.Parse(`kw{feeder=~"f1|f2"}`)
 //
-// A [Scope] limits a client to some series, by rewriting its selectors. [Terms] are what a selector spells out, in the
-// form that a Bloom filter can test.
+// A [Scope] limits a client to some series, by rewriting its selectors. Only a Scope parses them, so no code can get a
+// request's selectors and forget its scope. [Terms] are what a selector spells out, in the form that a Bloom filter can test.
 package selector
 
 import (

@@ -22,7 +22,7 @@ func TestTermsRuleOutOnlyWhatASelectorCannotPick(t *testing.T) {
 		`kw{device="a.\x01"}`: true, `{device=~"b|a\\.\x01"}`: true, `kw{phase!="1"}`: true, `kw{zone=~"|x"}`: true,
 		`kw{device="b"}`: false, `volts{phase="1"}`: false, `{device=~"b|c"}`: false, `kw{device="1"}`: false, `kw{zone="x"}`: false,
 	} {
-		parsed, err := Parse(text)
+		parsed, err := Unlimited().Parse(text)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -53,7 +53,7 @@ func FuzzTerms(f *testing.F) {
 	f.Add("\x01\x01abcdefgh", "")
 	f.Fuzz(func(t *testing.T, text, value string) {
 		_ = Terms(text).Match(NewMatches(3), func(hash uint64) bool { return hash%2 == 0 })
-		parsed, err := Parse(text)
+		parsed, err := Unlimited().Parse(text)
 		key, errKey := series.KeyFromMap(map[string]string{"a": value})
 		if err != nil || errKey != nil || len(parsed) != 1 {
 			return

@@ -15,7 +15,7 @@ func TestOnlySpeltOutValuesPinALabel(t *testing.T) {
 		`m`: nil, `m{e="a"}`: nil, `m{d=""}`: nil, `m{d!="a"}`: nil, `m{d!=""}`: nil, `m{d!~"a"}`: nil, `m{d=~"a|"}`: nil,
 		`m{d=~"a.b"}`: nil, `m{d=~"(?i)a"}`: nil, `m{d=~"(?i:a)"}`: nil, `m{d=~"(a)|(b)"}`: nil, `m{d=~"a\\d"}`: nil,
 	} {
-		parsed, err := Parse(text)
+		parsed, err := Unlimited().Parse(text)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -31,7 +31,7 @@ func (t *Topology) ValidateSettings() error {
 	if size := len(strings.Join(t.Colocate, "")); size > maxColocateBytes {
 		return fmt.Errorf(`the selectors of "colocate" have %d bytes, but may have %d`, size, maxColocateBytes)
 	}
-	if _, err := selector.Parse(t.Colocate...); err != nil {
+	if _, err := selector.Unlimited().Parse(t.Colocate...); err != nil {
 		return fmt.Errorf(`"colocate": %w`, err)
 	}
 	if i := slices.IndexFunc(t.ExportTo, isBadExportAddress); i >= 0 {
@@ -78,7 +78,7 @@ func (t *Topology) SharedSettings() map[string]string {
 // Colocate counts as one that recurs, and has never been Heard.
 func (t *Topology) DailyJobs(now time.Time) []daily.Job {
 	jobs := daily.Served(t.layout.DailyJobs, now)
-	selectors, _ := selector.Parse(t.Colocate...) // the topology is valid
+	selectors, _ := selector.Unlimited().Parse(t.Colocate...) // the topology is valid
 	if len(selectors) == 0 {
 		return jobs
 	}

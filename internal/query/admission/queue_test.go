@@ -17,7 +17,7 @@ func TestCostlySelectorsTakeTurnsAndCheapOnesPass(t *testing.T) {
 		q := NewQueue(flow.NewLedger(30<<20), nil, 512<<10)
 		// run admits a query that lasts a second, and returns how long it waited.
 		run := func(match string) (time.Duration, error) {
-			selectors, _ := selector.Parse(match)
+			selectors, _ := selector.Unlimited().Parse(match)
 			began := time.Now()
 			ctx, cancel := context.WithCancel(t.Context())
 			floor, err := q.Admit(ctx, Query{Request: stream.Request{Selectors: selectors}, Floor: 1})

@@ -37,7 +37,7 @@ func TestTheLastGoodCopyMendsTheOthersThoughItHasMissedADeletion(t *testing.T) {
 			s.damage(i, slices.MaxFunc(s.files(i, "store/*.samples"), bySize), 10, 1)
 		}
 		s.await("lost by both", func() bool {
-			return strings.Contains(s.status(A).Unmendable, deleted.series) && s.status(B).Unmendable != ""
+			return strings.Contains(s.status(A).UnsuppliedSeries, deleted.series) && s.status(B).Unmendable != ""
 		})
 		s.start(C)
 		s.awaitWhole(want, A, B, C)

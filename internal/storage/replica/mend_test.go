@@ -217,8 +217,11 @@ func (s *shard) loseEverywhere() (want values, day meterDay) {
 func (s *shard) awaitUnmendable() {
 	for i := range s.machines {
 		s.await("said that it cannot be mended", func() bool {
-			waiting := s.status(i).Waiting
-			return strings.Contains(waiting, "cannot mend") && strings.Contains(waiting, "meter0000")
+			status := s.status(i)
+			if strings.Contains(status.Waiting, "meter0000") {
+				s.t.Fatalf("a series is named to anybody: %s", status.Waiting)
+			}
+			return strings.Contains(status.Waiting, "cannot mend") && strings.Contains(status.UnsuppliedSeries, "meter0000")
 		})
 	}
 }

@@ -23,7 +23,8 @@ type Status struct {
 	// Ready says that it holds every saved write, as far as it knows, and Voting that it counts for writes.
 	Ready  bool `json:"ready"`
 	Voting bool `json:"voting"`
-	// Waiting says what keeps it from either, or how far its catch-up is.
+	// Waiting says what keeps it from either, or how far its catch-up is. It names no series,
+	// since anybody can read it at /-/ready, and queries quote it in their errors.
 	Waiting string `json:"waiting,omitempty"`
 	// Blocked says that the wait ends only when a peer returns, or by an override.
 	Blocked bool `json:"blocked,omitempty"`
@@ -53,6 +54,8 @@ type Status struct {
 	DamagedFiles int        `json:"damaged_files,omitempty"`
 	// Unmendable says why the last attempt to mend them has failed, if it has.
 	Unmendable string `json:"unmendable,omitempty"`
+	// UnsuppliedSeries names the series in that damage which no peer can supply.
+	UnsuppliedSeries string `json:"unsupplied_series,omitempty"`
 	// Differences say from which peers the scrub has found its samples to differ, and where.
 	Differences []string `json:"differences,omitempty"`
 }
@@ -76,6 +79,9 @@ func (r *Replica) Status() Status {
 		Series:  stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
 		Checked: r.checked.Load(), DamagedFiles: stats.DamagedFiles,
 		Unmendable: s.mender.Unmendable(), Differences: s.comparer.Differences(),
+	}
+	if status.Unmendable != "" {
+		status.UnsuppliedSeries = s.mender.UnsuppliedSeries()
 	}
 	status.Slow, status.Splitting = s.slowAt(v), s.heir.Load() != nil || source.IsShedding() || s.splitSource.LacksCut()
 	status.Voting = v.Role != raft.Recovering && v.excluded != r.self && s.Ctx.Err() == nil && !s.IsStalled()
@@ -172,7 +178,7 @@ func (s *session) waiting() string {
 	case !s.store.Load().IsWarm():
 		return "loading the numbers of its series"
 	case len(s.comparer.Differences()) > 0:
-		return "its samples differ " + strings.Join(s.comparer.Differences(), ", and ")
+		return "its samples differ from a peer's; `sluice status` says where"
 	case s.store.Load().IsShedding():
 		return "frees the room of the series that a split has taken"
 	case s.slowAt(v) != "":

@@ -137,7 +137,7 @@ func benchmarkTombstones(b *testing.B, pattern func(meter int) string) {
 	before, _ := f.fastest(today, "*")
 	release, admitted := holdPurges(f.store), 0
 	for ; admitted < *benchDeletions; admitted++ {
-		selectors := must(selector.Parse(fmt.Sprintf(`{device=~%q}`, pattern(admitted*7))))
+		selectors := must(selector.Unlimited().Parse(fmt.Sprintf(`{device=~%q}`, pattern(admitted*7))))
 		cmd, err := f.store.PrepareDeletion(selectors, firstDay, firstDay+day)
 		if errors.Is(err, ErrBusy) {
 			break

@@ -36,7 +36,7 @@ func longList(i int) []byte {
 	for j := range 8000 {
 		ids = append(ids, fmt.Sprintf("gone-%02d-%05d", i, j))
 	}
-	selectors := must(selector.Parse(`{id=~"` + strings.Join(ids, "|") + `"}`))
+	selectors := must(selector.Unlimited().Parse(`{id=~"` + strings.Join(ids, "|") + `"}`))
 	return command.Deletion{Selectors: selectors, Start: epoch, End: epoch + day}.Encode()
 }
 

@@ -38,7 +38,7 @@ func TestAWholeDayCanBeDeletedWhileDeletionsWaitForRoom(t *testing.T) {
 		}
 		for _, text := range []string{fmt.Sprintf("{id=~%q}", strings.Join(list, "|")), "*"} {
 			for range 200 {
-				cmd, err := s.PrepareDeletion(must(selector.Parse(text)), epoch, epoch)
+				cmd, err := s.PrepareDeletion(must(selector.Unlimited().Parse(text)), epoch, epoch)
 				if err != nil {
 					break
 				}
@@ -50,7 +50,7 @@ func TestAWholeDayCanBeDeletedWhileDeletionsWaitForRoom(t *testing.T) {
 			t.Fatalf("the store is full: %v, and %d deletions wait", s.Full(), waiting)
 		}
 
-		if _, err := s.PrepareDeletion(must(selector.Parse("*")), epoch, epoch+day-1); err != nil {
+		if _, err := s.PrepareDeletion(must(selector.Unlimited().Parse("*")), epoch, epoch+day-1); err != nil {
 			t.Errorf("the deletion of the whole day is refused: %v", err)
 		}
 	})

@@ -10,7 +10,7 @@ import (
 
 func TestADeletionSparesNamesOfTwoParts(t *testing.T) {
 	t.Parallel()
-	match := must(selector.Parse(`kw{customer!~"` + joinNumbered(".*f%[1]x.*l%[1]d.*", "|", 100) + `"}`))
+	match := must(selector.Unlimited().Parse(`kw{customer!~"` + joinNumbered(".*f%[1]x.*l%[1]d.*", "|", 100) + `"}`))
 	if _, err := newStore(t, Options{Memory: 852 << 20}).PrepareDeletion(match, epoch, epoch); err != nil {
 		t.Error(err)
 	}
@@ -36,7 +36,7 @@ func TestADeletionTakesNamesOfTwoParts(t *testing.T) {
 		}
 		flush(t, s)
 		holdPurges(s)
-		cmd, err := s.PrepareDeletion(must(selector.Parse(`{site="a",customer=~"`+pattern+`"}`)), epoch, epoch)
+		cmd, err := s.PrepareDeletion(must(selector.Unlimited().Parse(`{site="a",customer=~"`+pattern+`"}`)), epoch, epoch)
 		if err != nil {
 			t.Fatalf("%.40s: %v", pattern, err)
 		}

@@ -112,7 +112,7 @@ func TestASlowSealHoldsUpDeletionsAndNoWrite(t *testing.T) {
 		for i, cmd := range prepared {
 			deleteAndWrite(t, s, m, cmd, i, epoch)
 		}
-		if _, err := s.PrepareDeletion(must(selector.Parse(meter(0))), 0, 1); !errors.Is(err, ErrBusy) {
+		if _, err := s.PrepareDeletion(must(selector.Unlimited().Parse(meter(0))), 0, 1); !errors.Is(err, ErrBusy) {
 			t.Errorf("another deletion gave %v", err)
 		}
 		holds(t, s, m)
@@ -227,7 +227,7 @@ func TestDeletionsThatAFullDiskCannotPurgeNameIt(t *testing.T) {
 		m.disk.leaveFree(2 << 20)
 		m.fill(0)
 		m.disk.leaveFree(0)
-		costly := must(selector.Parse(`{device=~"` + strings.Repeat("x|", 20_000) + `ied-0000001"}`))
+		costly := must(selector.Unlimited().Parse(`{device=~"` + strings.Repeat("x|", 20_000) + `ied-0000001"}`))
 		cmd, err := m.store.PrepareDeletion(costly, epoch, epoch+day)
 		for tries := 0; err == nil && tries < 10; tries++ {
 			applyAtOnce(t, m.store, cmd)

@@ -27,7 +27,7 @@ const (
 )
 
 func dailyJob(match, zone string, days int) daily.Job {
-	return daily.Job{Read: daily.Read{Selectors: must(selector.Parse(match)), Zone: zone}, Days: days}
+	return daily.Job{Read: daily.Read{Selectors: must(selector.Unlimited().Parse(match)), Zone: zone}, Days: days}
 }
 
 func expecting(jobs ...daily.Job) func() []daily.Job { return func() []daily.Job { return jobs } }

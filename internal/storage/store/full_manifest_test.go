@@ -34,7 +34,7 @@ func TestADayIsFreedOnAFullDiskAfterDeletionsOfLists(t *testing.T) {
 			for j := range ids {
 				ids[j] = fmt.Sprintf("%x", random.Uint64())
 			}
-			selectors := must(selector.Parse(numbered(i).String(), `{id=~"`+strings.Join(ids, "|")+`"}`))
+			selectors := must(selector.Unlimited().Parse(numbered(i).String(), `{id=~"`+strings.Join(ids, "|")+`"}`))
 			cmd, err := s.PrepareDeletion(selectors, epoch, epoch+2*day)
 			if errors.Is(err, ErrFull) {
 				break

@@ -163,7 +163,7 @@ func save(t testing.TB, s *Store, key series.Key, samples chunk.Samples) {
 }
 
 func deletion(s *Store, text string, start, end int64) []byte {
-	return must(s.PrepareDeletion(must(selector.Parse(text)), start, end))
+	return must(s.PrepareDeletion(must(selector.Unlimited().Parse(text)), start, end))
 }
 
 func runSweep(s *Store) error {
@@ -174,7 +174,7 @@ func runSweep(s *Store) error {
 }
 
 func filterFor(text string) selector.Filter {
-	return must(selector.Compile(must(selector.Parse(text))))
+	return must(selector.Compile(must(selector.Unlimited().Parse(text))))
 }
 
 // drain returns a source's records, apart from Progress, and closes it.

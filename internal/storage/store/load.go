@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -45,7 +44,7 @@ func (s *Store) load(ctx context.Context, src stream.Source) error {
 		case record.Kind() == stream.Progress:
 			continue
 		case record.Kind() != stream.Piece || last.Covers(record.First()):
-			return fmt.Errorf("series %.200v: a record is out of order, or no piece", record.Key())
+			return errors.New("a record is out of order, or no piece")
 		case !bytes.Equal(record.Key(), last.Key):
 			number = 0
 		}
@@ -65,7 +64,7 @@ func (s *Store) loadPiece(ctx context.Context, number uint64, record stream.Reco
 		return 0, err
 	}
 	if first, _ := samples.Cut(); first.Len() < samples.Len() {
-		return 0, fmt.Errorf("series %.200v: a piece crosses midnight", record.Key())
+		return 0, errors.New("a piece crosses midnight")
 	}
 	if err := s.makeRoom(ctx); err != nil {
 		return 0, err

@@ -40,7 +40,7 @@ func TestTheReserveIsLentOnlyToTheManifest(t *testing.T) {
 	s := newStore(t, Options{FS: d})
 	daysInOrder(t, 1, s)
 	save(t, s, numbered(0), evenly(epoch+day, 1, 1, 1))
-	large := must(selector.Parse(`{id="` + strings.Repeat("x", 8<<10) + `"}`))
+	large := must(selector.Unlimited().Parse(`{id="` + strings.Repeat("x", 8<<10) + `"}`))
 	var others sync.WaitGroup
 	// beside starts other work while the reserve is lent, and gives it time to finish if it does not wait.
 	beside := func(other func()) {

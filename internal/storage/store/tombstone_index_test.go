@@ -72,7 +72,7 @@ func TestTheIndexFindsWhatTryingEachTombstoneDoes(t *testing.T) {
 	for range 300 {
 		var all []*version.Tombstone
 		for i := range 1 + random.Uint64N(5) {
-			selectors := must(selector.Parse(`m{` + matcher() + pick("", ","+matcher()) + `}`))
+			selectors := must(selector.Unlimited().Parse(`m{` + matcher() + pick("", ","+matcher()) + `}`))
 			all = append(all, must(newTombstone(&version.State{Index: i}, command.Deletion{Selectors: selectors}.Encode())))
 		}
 		keep := func(t *version.Tombstone) bool { return t.Index != 2 }

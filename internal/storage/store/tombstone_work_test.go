@@ -45,7 +45,7 @@ func TestAStoreThatHoldsACostlyDeletionStartsAndTakesRepeatedWrites(t *testing.T
 		flush(t, s)
 		holdPurges(s)
 		text := "{id=~`" + pattern + "`}"
-		must(apply(s, command.Deletion{Selectors: must(selector.Parse(text)), Start: epoch, End: epoch}.Encode()))
+		must(apply(s, command.Deletion{Selectors: must(selector.Unlimited().Parse(text)), Start: epoch, End: epoch}.Encode()))
 		m.remove(filterFor(text), epoch, epoch)
 		holds(t, s, m)
 		save()
@@ -76,7 +76,7 @@ func TestADeletionIsRefusedOnlyIfItWouldSlowEveryWrite(t *testing.T) {
 		{852 << 20, each(`kw{customer=~"(?i).*n%x.*"}`, 500), "the limit is 512"},
 		{852 << 20, each(`kw{meter!="m%d"}`, 1000), "the limit is 512"},
 	} {
-		_, err := newStore(t, Options{Memory: c.memory}).PrepareDeletion(must(selector.Parse(c.match...)), epoch, epoch)
+		_, err := newStore(t, Options{Memory: c.memory}).PrepareDeletion(must(selector.Unlimited().Parse(c.match...)), epoch, epoch)
 		if c.refusal == "" && err != nil || c.refusal != "" && (!fault.Is(err, fault.BadRequest) || !strings.Contains(err.Error(), c.refusal)) {
 			t.Errorf("%d selectors like %.50s give %v", len(c.match), c.match[0], err)
 		}
@@ -89,7 +89,7 @@ func TestDeletionsThatSlowWritesWaitForEarlierOnesAndOthersPass(t *testing.T) {
 	saveMinute(t, s, model{}, 0, 10, epoch)
 	flush(t, s)
 	holdPurges(s)
-	vague := must(selector.Parse(`{id=~"(?i).*meter.*"}`))
+	vague := must(selector.Unlimited().Parse(`{id=~"(?i).*meter.*"}`))
 	for range version.MaxTombstoneWork / version.PatternWork {
 		must(apply(s, must(s.PrepareDeletion(vague, epoch, epoch))))
 	}

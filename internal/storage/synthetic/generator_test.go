@@ -35,7 +35,7 @@ func wholeDay(content stream.Content) stream.Request {
 
 func compile(t testing.TB, texts ...string) selector.Filter {
 	t.Helper()
-	selectors, err := selector.Parse(texts...)
+	selectors, err := selector.Unlimited().Parse(texts...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -213,7 +213,7 @@ func FuzzSelection(f *testing.F) {
 	g := synthetic.New(topology.Synthetic{Series: 2500, Seed: 7}, 7, 1, 0)
 	all, _ := scan(f, g, wholeDay(stream.Keys), compile(f, everything))
 	f.Fuzz(func(t *testing.T, text string) {
-		if _, err := selector.Parse(text); err == nil {
+		if _, err := selector.Unlimited().Parse(text); err == nil {
 			checkSelection(t, g, all, compile(t, text))
 		}
 	})

@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/calendar"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -97,6 +98,6 @@ func combinesSeries(q fetch.Query) bool {
 	plan, err := promql.Compile(stream.Query{
 		PromQL: q.PromQL, Step: q.Step, Zone: q.Zone, ZoneRules: q.ZoneRules,
 		Request: stream.Request{Start: q.Start, End: q.End},
-	})
+	}, selector.Unlimited())
 	return q.PromQL != "" && err == nil && plan.CombinesSeries()
 }

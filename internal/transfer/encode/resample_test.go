@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -85,7 +86,7 @@ func TestResamplingWritesWhatThePointsThemselvesWould(t *testing.T) {
 		stored.add(ended, chunk.Samples{Times: []int64{-10 * minute}, Values: []float64{1}})
 
 		req := stream.Query{Step: minute, Agg: agg, Request: stream.Request{End: steps*minute - 1}}
-		plan, _ := promql.Compile(req)
+		plan, _ := promql.Compile(req, selector.Unlimited())
 		got, rows := write(t, stored, plan.Resampling(req.Request))
 		want, wantRows := write(t, points, nil)
 		if !reflect.DeepEqual(got.State, want.State) || rows != wantRows || got.Columns.Load() != 1 || !got.BetweenSeries {

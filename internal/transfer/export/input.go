@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/transfer/reach"
 )
 
 // Raw samples are their own input, so their tally is summed up on their way to the files, and costs next to nothing.
@@ -79,7 +80,8 @@ func (r *exportRun) needsNewRecord(ctx context.Context) (_ bool, err error) {
 	if !r.Query.LooksBack() || c.isUntouched() && m.DailyInput != nil {
 		return false, nil
 	}
-	if cutoff, err := r.Client.RetainedFrom(ctx); err != nil || cutoff == series.MinTime {
+	then := m.LineageAtEnd()
+	if cutoff, err := r.Client.RetainedOn(ctx, reach.Shards(m.Query, then), len(then.Logs)); err != nil || cutoff == series.MinTime {
 		return false, err
 	}
 	now, lineage := c.daily, c.lineage

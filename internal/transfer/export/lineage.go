@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/continuity"
+	"kestrelgrid.example/sluice/internal/transfer/reach"
 )
 
 // lineageBefore returns zero if the cluster cannot tell. The manifest then does not rule out a loss during the backup.
@@ -46,7 +47,7 @@ func (r *exportRun) isEnough(after result.Lineage) bool {
 		if r.Derived.Table != "" {
 			return !after.Partial
 		}
-		return !r.IfChanged || !r.excuseUnread(new(files.Manifest), after).Partial
+		return !r.IfChanged || !reach.ExcuseUnread(describe(r.Query), new(files.Manifest), after).Partial
 	default:
 		return r.canTell(was, after)
 	}
@@ -58,7 +59,7 @@ func (r *exportRun) readsEveryShard() bool {
 
 // canTell reports whether a lineage shows for good if the cluster continues the one that made an export.
 func (r *exportRun) canTell(m *files.Manifest, now result.Lineage) bool {
-	return !fault.Is(m.CheckContinuity("", r.excuseUnread(m, now)), fault.Unavailable)
+	return !fault.Is(m.CheckContinuity("", reach.ExcuseUnread(describe(r.Query), m, now)), fault.Unavailable)
 }
 
 // history joins what the cluster said before and after the export. It is nil if neither answer came.

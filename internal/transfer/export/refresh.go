@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
+	"kestrelgrid.example/sluice/internal/transfer/reach"
 )
 
 // A job with IfChanged judges the export at its place twice. The first time it only reads, which is all that a fresh
@@ -243,7 +244,7 @@ func (r *exportRun) checkRecordsLogs(was earlier, now result.Lineage) error {
 }
 
 func (j Job) recordsLogs(m *files.Manifest, now result.Lineage) error {
-	return m.CheckRecordsLogs(now, j.unreadShards(m.LineageAtEnd())...)
+	return m.CheckRecordsLogs(now, reach.UnreadShards(describe(j.Query), m.LineageAtEnd())...)
 }
 
 // reviewRepeat is reviewRefresh for a job without IfChanged. Only a possible loss stops that, and it needs no shard that it has not read.
@@ -277,7 +278,7 @@ func (r *exportRun) checkContinues(was earlier, now result.Lineage) error {
 	if r.Overwrite || !was.holdsData {
 		return nil
 	}
-	switch err := was.manifest.CheckContinuity(r.checkpoint.Cluster, r.excuseUnread(was.manifest, now)); {
+	switch err := was.manifest.CheckContinuity(r.checkpoint.Cluster, reach.ExcuseUnread(describe(r.Query), was.manifest, now)); {
 	case err == nil:
 		return nil
 	case fault.Is(err, fault.Unavailable):

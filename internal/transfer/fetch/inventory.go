@@ -24,7 +24,16 @@ func (c *Client) Shape(ctx context.Context) (shape task.Shape, _ error) {
 
 // RetainedFrom returns the retention cutoff, or series.MinTime. It fails if the shards disagree by more than a day.
 func (c *Client) RetainedFrom(ctx context.Context) (int64, error) {
-	cutoff, _, err := c.askCutoff(ctx, AllWritten(), AllWritten().values())
+	return c.RetainedOn(ctx, nil, 0)
+}
+
+// RetainedOn is RetainedFrom for some shards, numbered as when the cluster had shardCount. No shards means all.
+func (c *Client) RetainedOn(ctx context.Context, shards []int, shardCount int) (int64, error) {
+	query := AllWritten()
+	if len(shards) > 0 {
+		query.Shards, query.ShardCount = shards, shardCount
+	}
+	cutoff, _, err := c.askCutoff(ctx, query, query.values())
 	return cutoff, err
 }
 

@@ -16,18 +16,21 @@ var ErrNoChunks = errors.New("the server takes no chunks")
 
 // Write sends the body of a remote write request, as Change does.
 func (c *Client) Write(ctx context.Context, body []byte) error {
-	return c.PostSamples(ctx, writeproto.Path, writeproto.V1, body)
+	return c.PostSamples(ctx, writeproto.Path, writeproto.V1, "", body)
 }
 
 // Replace is like Write, but the values replace saved ones. It needs the admin token, or one that can correct.
 func (c *Client) Replace(ctx context.Context, body []byte) error {
-	return c.PostSamples(ctx, writeproto.ReplacePath, writeproto.V1, body)
+	return c.PostSamples(ctx, writeproto.ReplacePath, writeproto.V1, "", body)
 }
 
-// PostSamples is Write or Replace, for the body of a writeproto.Encoder of the given version.
-func (c *Client) PostSamples(ctx context.Context, path string, version writeproto.Version, body []byte) error {
+// PostSamples is Write or Replace, for the body of a writeproto.Encoder of the given version. relabel may be empty.
+func (c *Client) PostSamples(ctx context.Context, path string, version writeproto.Version, relabel writeproto.Relabel, body []byte) error {
 	request := Request{Method: http.MethodPost, Path: path, Header: http.Header{}, Body: body}
 	writeproto.SetHeaders(request.Header)
+	if relabel != "" {
+		request.Header.Set(writeproto.RelabelHeader, string(relabel))
+	}
 	hasChunks := version == writeproto.Chunks
 	if hasChunks {
 		request.Header.Set("Content-Type", writeproto.ChunksType)

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/transfer/reach"
 )
 
 // contests bounds the tries of a step that other jobs can undo. Each but the first means that one of them has succeeded.
@@ -76,7 +77,11 @@ func (n Night) checkSameJob(at folder, was string) error {
 // cannot, if its earlier folder has been removed.
 func (n Night) checkKeepsData(at folder, was, now *files.Manifest) error {
 	var doubt string
-	switch broken := cmp.Or(was.CheckContinuity(now.Cluster, now.LineageAtEnd()), was.CheckRecordsLogs(now.LineageAtEnd())); {
+	lineage := now.LineageAtEnd()
+	switch broken := cmp.Or(
+		was.CheckContinuity(now.Cluster, reach.ExcuseUnread(now.Query, was, lineage)),
+		was.CheckRecordsLogs(lineage, reach.UnreadShards(was.Query, was.LineageAtEnd())...),
+	); {
 	case n.Overwrite || was.Trailer.Totals == now.Trailer.Totals || was.Trailer.Samples == 0:
 		return nil
 	case broken != nil:

@@ -53,7 +53,8 @@ func (l local) Do(ctx context.Context, o driver.Order) (done driver.Done, err er
 			return l.save(ctx, o.Day.Action, records)
 		},
 	}
-	if job.Selectors, err = selector.Parse(o.Query.Match...); err != nil {
+	// A restore sends all that was asked for, whatever its scope. So what the cluster refuses is counted, and not missed.
+	if job.Selectors, err = selector.Unlimited().Parse(o.Query.Match...); err != nil {
 		return done, err
 	}
 	do := func(out io.Writer) (err error) {
@@ -96,7 +97,7 @@ func (l local) save(ctx context.Context, action task.Action, records []byte) (ta
 		}
 		request.AddChunk(piece.Key(), samples)
 	}
-	answer, err := upload.Post(ctx, l.Client, action == task.Replace, &request)
+	answer, err := upload.Post(ctx, l.Client, action == task.Replace, writeproto.RelabelNever, &request)
 	restored := task.Restored{Saved: answer.Saved, Expired: answer.Expired}
 	if refusal, ok := errors.AsType[*fetch.StatusError](err); ok && refusal.Status == http.StatusBadRequest {
 		restored.Refused = int64(request.Samples()) - answer.Saved - answer.Expired

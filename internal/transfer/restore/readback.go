@@ -16,6 +16,11 @@ func (r *restoreRun) readBack(ctx context.Context, days []catalog.Day) {
 	if r.DryRun || !r.hasArchive {
 		return
 	}
+	if !r.mayRead {
+		r.Notify("warning: the samples are saved, but this token may not read them back; if the cluster has an archive, " +
+			"export the restored days to see that it can read them")
+		return
+	}
 	for _, day := range days {
 		q := fetch.Query{
 			Match: r.Match, Written: true, Cluster: r.cluster.Cluster,

@@ -20,6 +20,10 @@ func (r *restoreRun) record(ctx context.Context) {
 	if !r.asked.IsDoneExcept(catalog.IsLost) || r.report.Refused > r.report.Conflicts {
 		return
 	}
+	if r.cluster.Cluster == "" {
+		r.Notify(fmt.Sprintf("this restore does not let a new cluster take over the backups in %v, since its token may not read all series", r.From))
+		return
+	}
 	lineage, err := r.Client.Lineage(ctx)
 	if err == nil {
 		restore := catalog.Restore{Cluster: r.cluster.Cluster, Run: r.report.Backup.Run, Finished: time.UnixMilli(lineage.Now).UTC()}

@@ -64,15 +64,17 @@ type Report struct {
 type restoreRun struct {
 	Job
 	selectors []selector.Selector
-	// cluster is zero if the client may not read.
+	// cluster is zero unless the client may read all series.
 	cluster task.Shape
 	cutoff  int64
 	runner  repository.Runner
 	// asked has each day and each task. An unusable object fails only its own item.
 	asked outcome.List
 	days  map[int64]*outcome.Item // by their starts
-	// hasArchive says that the cluster keeps its old days in a bucket.
+	// hasArchive says that the cluster keeps its old days in a bucket, or does not tell this client.
 	hasArchive bool
+	// mayRead is false for a token that may only write.
+	mayRead bool
 	// isListed says that the catalog's head lists the backup, or can catch up to it. Only then may the restore be recorded there,
 	// or its days be attached, since both go by the run's number.
 	isListed bool
@@ -89,7 +91,7 @@ func (j Job) Run(ctx context.Context) (_ Report, err error) {
 	if len(j.Match) == 0 {
 		r.Match = []string{selector.Everything}
 	}
-	if r.selectors, err = selector.Parse(r.Match...); err != nil {
+	if r.selectors, err = selector.Unlimited().Parse(r.Match...); err != nil {
 		return Report{}, err
 	}
 	if r.report.Backup, err = r.choose(ctx); err != nil {
@@ -135,14 +137,20 @@ func (r *restoreRun) meetCluster(ctx context.Context) (err error) {
 	if r.Client == nil {
 		return nil
 	}
-	if r.cluster, err = r.Client.Shape(ctx); fault.Is(err, fault.Unauthorized) { // the token may still write
-		return nil
-	} else if err == nil {
-		r.cutoff, err = r.Client.RetainedFrom(ctx)
-	}
+	r.cluster, err = r.Client.Shape(ctx)
 	if err == nil {
 		r.hasArchive, err = r.Client.HasArchive(ctx)
+	} else if fault.Is(err, fault.Unauthorized) { // the token may still write, and read some series
+		r.hasArchive, err = true, nil
 	}
+	if err != nil {
+		return err
+	}
+	cutoff, err := r.Client.RetainedFrom(ctx)
+	if fault.Is(err, fault.Unauthorized) {
+		return nil
+	}
+	r.cutoff, r.mayRead = cutoff, true
 	return err
 }
 

@@ -2,7 +2,7 @@
 //
 // A request is repeated for as long as the cluster asks for that, which is harmless:
 //
-//	answer, err := upload.Post(ctx, cluster, replace, request)
+//	answer, err := upload.Post(ctx, cluster, replace, writeproto.RelabelNever, request)
 package upload
 
 import (
@@ -33,13 +33,13 @@ func (a *Answer) Add(other Answer) {
 }
 
 // Post sends one request, again while the cluster asks for that, and says what became of its samples.
-func Post(ctx context.Context, cluster *fetch.Client, replace bool, request *writeproto.Encoder) (Answer, error) {
+func Post(ctx context.Context, cluster *fetch.Client, replace bool, relabel writeproto.Relabel, request *writeproto.Encoder) (Answer, error) {
 	sent := int64(request.Samples())
 	path := writeproto.Path
 	if replace {
 		path = writeproto.ReplacePath
 	}
-	err := cluster.PostSamples(ctx, path, request.Version(), request.AppendBody(nil))
+	err := cluster.PostSamples(ctx, path, request.Version(), relabel, request.AppendBody(nil))
 	if err == nil {
 		return Answer{Saved: sent}, nil
 	}

@@ -41,7 +41,7 @@ func TestPostCountsEachSampleByItsFate(t *testing.T) {
 		}
 		var request writeproto.Encoder
 		request.Add(key, chunk.Samples{Times: []int64{1, 2}, Values: []float64{1, 2}})
-		if got, err := Post(t.Context(), cluster, false, &request); got != test.want || (err != nil) != test.fails {
+		if got, err := Post(t.Context(), cluster, false, writeproto.RelabelNever, &request); got != test.want || (err != nil) != test.fails {
 			t.Errorf("%s: %+v, %v", name, got, err)
 		}
 	}

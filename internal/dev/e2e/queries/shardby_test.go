@@ -88,7 +88,7 @@ func randomRead(r *rand.Rand) (path string, header http.Header, body []byte) {
 }
 
 func remoteRead(match string) []byte {
-	parsed, _ := selector.Parse(match) // it is well formed
+	parsed, _ := selector.Unlimited().Parse(match) // it is well formed
 	query := &prompb.Query{EndTimestampMs: 3_600_000}
 	for _, m := range parsed[0] {
 		query.Matchers = append(query.Matchers, &prompb.LabelMatcher{Type: prompb.LabelMatcher_Type(m.Type), Name: m.Name, Value: m.Value})

@@ -38,11 +38,16 @@ func TestAnExportOfWhatNoReplicaCanReadFailsAlsoAfterAnEdit(t *testing.T) {
 		"--match", "amps", "--all-time", "--format", "none", "--shard-wait", "1s", "--retry-for", "0s")
 	e2e.Finish(t, export).Exited(1, "the store is damaged")
 	e2e.Eventually(t, func() error {
-		if out := c.Sluice("status"); !strings.Contains(out.Stdout, "cannot mend") {
+		if out := c.Sluice("status"); !strings.Contains(out.Stdout, "cannot mend") || !strings.Contains(out.Stdout, "amps") {
 			return fmt.Errorf("the status is %s", out.Stdout)
 		}
 		return nil
 	})
+	for _, name := range replicas {
+		if err := c.Node(name).Ready(t.Context(), c.HTTP); err != nil && strings.Contains(err.Error(), "amps") {
+			t.Errorf("/-/ready names a series to anybody: %v", err)
+		}
+	}
 
 	if reply := e2e.Post(t, c.URL+"/api/v1/admin/tsdb/delete_series?match[]=amps", nil, nil); reply.Status != http.StatusNoContent {
 		t.Fatalf("the deletion got %+v", reply)

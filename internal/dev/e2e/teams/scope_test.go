@@ -5,11 +5,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -216,18 +215,10 @@ func TestAScopeHoldsForWritesAndReplacements(t *testing.T) {
 func TestCommandsWorkInAScope(t *testing.T) {
 	r := up(t, "--shards", "2")
 	r.fill("north", "south")
-	target, err := url.Parse(r.URL)
-	r.must(err)
-	proxy := httptest.NewServer(&httputil.ReverseProxy{Transport: r.HTTP.Transport, Rewrite: func(request *httputil.ProxyRequest) {
-		request.SetURL(target)
-		request.Out.URL.RawQuery += "&extra_label=region=north"
-		request.Out.Header.Set("Authorization", "Bearer "+r.admin)
-	}})
-	defer proxy.Close()
 	secret := r.add("north", "read,write,correct", "--match", north)
 	day := []string{"--day", "2026-01-02"}
 	want := r.as(r.admin, append([]string{"export", "--match", north, "--format", "ndjson"}, day...)...).Succeeded().Stdout
-	for i, server := range []string{r.URL, proxy.URL} {
+	for i, server := range []string{r.URL, r.northProxy(r.admin)} {
 		run := func(args ...string) e2e.Outcome { return r.as(secret, append(args, "--server", server)...) }
 		if got := run(append([]string{"export", "--match", "*", "--format", "ndjson"}, day...)...).Succeeded().Stdout; got != want {
 			t.Errorf("through %s, the export is\n%.500s\nwant\n%.500s", server, got, want)
@@ -265,4 +256,53 @@ func TestARegionsExportNeverPassesForTheWhole(t *testing.T) {
 	export(secret, "--plan", plan, "--parts", "2").Succeeded()
 	r.as(secret, "export", "--plan", plan, "--part", "0", "--out", filepath.Join(dir, "0")).Succeeded()
 	r.as(r.admin, "export", "--plan", plan, "--part", "1", "--out", filepath.Join(dir, "1")).Exited(1, "use the same token")
+}
+
+func TestARegionsExportDeletesNoOtherRegionOnImport(t *testing.T) {
+	r, dir := up(t), t.TempDir()
+	r.saveTwins()
+	export := func(secret, name string, flags ...string) string {
+		path := filepath.Join(dir, name+".native")
+		r.as(secret, append([]string{"export", "--match", "kw", "--day", "2026-01-01", "--out", path}, flags...)...).Succeeded()
+		return path
+	}
+	whole, south := export(r.admin, "whole"), export(r.add("south", "read", "--match", `{region="south"}`), "south")
+	byToken := export(r.add("north", "read", "--match", `{region="east"}`, "--match", north), "north")
+	byProxy := export(r.admin, "proxied", "--server", r.northProxy(r.admin))
+	want := r.everything()
+	for _, paths := range [][]string{{whole, byToken}, {whole, byProxy}, {south, byToken}} {
+		r.as(r.admin, "delete", "--match", "kw", "--all-time", "--yes").Succeeded()
+		r.as(r.admin, append([]string{"import"}, paths...)...).Succeeded()
+		if got := r.everything(); got != want {
+			t.Fatalf("an import of %v gives\n%s\nwant\n%s", paths, got, want)
+		}
+	}
+}
+
+// Each command runs once with the region in its selector, and once with a token that is limited to the region.
+func TestAShardWithoutAnySeriesOfAJobStopsNothing(t *testing.T) {
+	r, dir := up(t, "--shards", "2", "--shard-by", "region"), t.TempDir()
+	r.fill("north")
+	secret, day := r.add("north", "read", "--match", north), []string{"--day", "2026-01-02"}
+	runAll := func() {
+		for i, who := range []struct{ secret, kw string }{{r.admin, "kw" + north}, {secret, "kw"}} {
+			out := filepath.Join(dir, fmt.Sprint(i))
+			for _, flags := range [][]string{
+				{"--match", who.kw, "--step", "1h", "--allow-partial", "--format", "none"},
+				{"--query", "sum(" + who.kw + ")", "--step", "1h", "--if-changed", "--out", out + "-sums"},
+				{"--match", who.kw, "--step", "1h", "--if-changed", "--out", out + "-steps"},
+				{"--match", who.kw, "--if-changed", "--out", out + "-raw", "--table", out + "-table"},
+			} {
+				r.as(who.secret, slices.Concat([]string{"export", "--shard-wait", "5s"}, day, flags)...).Succeeded()
+			}
+			r.as(who.secret, "eval", "--allow-partial", "--start", fmt.Sprint(firstSecond), "--end", fmt.Sprint(lastSecond), "--step", "1h", "sum("+who.kw+")").Succeeded()
+		}
+	}
+	runAll()
+	late := fmt.Appendf(nil, "kw,region=north,meter=north0,feeder=f0 value=1 %d", firstSecond+86400+5) // which changes no step
+	r.requireReply(r.post(r.admin, "/write?precision=s", "", late), http.StatusNoContent)
+	other := 1 - series.Placement{Shards: 2}.ShardOfValue([]byte("north"))
+	r.Kill(fmt.Sprintf("storage-%d-a", other))
+	r.Kill(fmt.Sprintf("storage-%d-b", other))
+	runAll()
 }

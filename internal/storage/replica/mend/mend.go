@@ -109,6 +109,14 @@ func (m *Mender) Unmendable() string {
 	return first
 }
 
+// UnsuppliedSeries names the series that no peer could supply to the last attempt, if that is why it has failed.
+func (m *Mender) UnsuppliedSeries() string {
+	if loss, ok := errors.AsType[*repair.LossError](m.Failure()); ok {
+		return loss.Series()
+	}
+	return ""
+}
+
 // RefuseUnread takes the error, if any, with which a write's item could not be compared. It returns nil
 // while a mend may yet help, and store.ErrCorrupt if the fault is this replica's own, so that another could take the write.
 func (m *Mender) RefuseUnread(item int, err error) error {

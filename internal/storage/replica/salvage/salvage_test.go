@@ -167,7 +167,7 @@ func (s *shard) prepare(samples values, replace bool) []byte {
 }
 
 func (s *shard) delete(p point) {
-	s.append(must(s.leader.PrepareDeletion(must(selector.Parse(p.meter)), p.time, p.time)))
+	s.append(must(s.leader.PrepareDeletion(must(selector.Unlimited().Parse(p.meter)), p.time, p.time)))
 }
 
 // writeDay logs a reading a minute of each meter. The first meter's chunk comes first in a segment.

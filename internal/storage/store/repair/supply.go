@@ -225,7 +225,7 @@ func (in *supply) peek() (_ stream.Record, err error) {
 		return nil, err
 	}
 	if in.want.After.Covers(record.First()) {
-		return nil, fmt.Errorf("a peer supplied series %.200v out of order", record.Key())
+		return nil, errors.New("a peer supplied a series out of order")
 	}
 	in.record, in.unread = record, unread
 	in.want.After.Set(record.Position())
@@ -300,8 +300,11 @@ func (e *LossError) Error() string {
 		answers = append(answers, err.Error())
 	}
 	slices.Sort(answers)
-	return fmt.Sprintf("no peer can supply %s %s (%s)", what, formatSeries(e.After.Key, e.Through), strings.Join(answers, "; "))
+	return fmt.Sprintf("no peer can supply %s some series (%s)", what, strings.Join(answers, "; "))
 }
+
+// Series names the series, for an operator. Error does not, since its text reaches clients who may not see them.
+func (e *LossError) Series() string { return formatSeries(e.After.Key, e.Through) }
 
 // Is makes e an ErrLostEverywhere, unless some peer was away or behind, and so may yet supply the samples.
 // Lost keys are none, since only MendOptions.GiveUpKeys gives them up.

@@ -146,7 +146,7 @@ func (m *mender) fetchRows(f *version.TableFile, want Want, visit func(table.Row
 		}
 		row := table.Row{Key: record.Key(), Number: record.Summary().Sum}
 		if record.Kind() != stream.Digest || !f.NumberRange().Has(row.Number) {
-			return fmt.Errorf("a peer supplied series %.200v, which the table did not hold", row.Key)
+			return errors.New("a peer supplied a series that the table did not hold")
 		}
 		number := row.Number
 		if want.AnyEdit {
