@@ -25,6 +25,8 @@ A request queues once, for all its memory, so it must know its decompressed size
 
 ## Choices of meaning
 
+[A later entry](labels-that-tell-senders-apart.md) replaces the first two of these.
+
 - **A tag `db` beats the parameter.** Telegraf's PostgreSQL input has such a tag, and its databases would otherwise merge.
 - **`device.id` labels every series,** although its namespace is OpenTelemetry's. It is the obvious name for a meter.
 - **A sample from the future is saved and counted.** Prometheus refuses it, but planners store forecasts.

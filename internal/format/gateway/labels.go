@@ -13,7 +13,7 @@ import (
 )
 
 // LabelsBytes bounds the memory of a Labels.
-const LabelsBytes = 4*series.MaxKeyBytes + 32<<10
+const LabelsBytes = 4*series.MaxKeyBytes + series.MaxLabelBytes + 32<<10 // the names that Merge makes are in it
 
 var (
 	errTooManyLabels = fmt.Errorf("it has more than the limit of %d labels", series.MaxLabels)
@@ -58,12 +58,24 @@ func (l *Labels) Add(name, value []byte) {
 	}
 }
 
-// AddDefault is Add, unless there already is a label of that name.
-func (l *Labels) AddDefault(name, value []byte) {
-	if l.Index(name) < 0 {
-		l.Add(name, value)
+// Merge is Add for a label from a second source. If its name is taken by a label with another value, it takes the
+// [Exported] name instead, since its value may be all that tells two senders apart. It reports whether the name was taken.
+func (l *Labels) Merge(name, value []byte) (wasTaken bool) {
+	if len(value) == 0 || l.err != nil {
+		return false
 	}
+	for i := l.Index(name); i >= 0; i = l.Index(name) {
+		if bytes.Equal(l.list[i].value, value) {
+			return true
+		}
+		name, wasTaken = Exported(name), true
+	}
+	l.Add(name, value)
+	return wasTaken
 }
+
+// Exported returns the name for a label whose own is taken, as Prometheus makes it in a scrape.
+func Exported(name []byte) []byte { return append([]byte(model.ExportedLabelPrefix), name...) }
 
 // Seal sorts and encodes the labels, and says why no series can have them.
 func (l *Labels) Seal() error {

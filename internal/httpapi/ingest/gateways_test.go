@@ -83,6 +83,18 @@ func TestLinesArriveWholeInEveryEncoding(t *testing.T) {
 	}
 }
 
+func TestEachRetentionPolicyHasSeriesOfItsOwn(t *testing.T) {
+	f := newFixture(t)
+	saved := f.record()
+	for _, policy := range []string{"", "autogen", "hourly"} {
+		f.postTo("/write?db=grid&rp="+policy, strings.NewReader("m value=1 0")).Expect(t, http.StatusNoContent, "")
+	}
+	const usual = `{__name__="m",db="grid"} 1 @0`
+	if want := []string{usual, usual, `{__name__="m",db="grid",rp="hourly"} 1 @0`}; !slices.Equal(*saved, want) {
+		t.Errorf("saved %q, want %q", *saved, want)
+	}
+}
+
 func TestBodiesThatCannotBeReadSaveNothing(t *testing.T) {
 	f := newFixture(t)
 	saved, line := f.record(), zipped("m a=1\n")
@@ -93,6 +105,7 @@ func TestBodiesThatCannotBeReadSaveNothing(t *testing.T) {
 		phrase                string
 	}{
 		"precision":        {"precision=d", "", "m a=1", 400, "precision is"},
+		"two databases":    {"db=a&bucket=b", "", "m a=1", 400, "give one of them"},
 		"ignore_text":      {"ignore_text=please", "", "m a=1", 400, "ignore_text is"},
 		"zstd":             {"", "zstd", "m a=1", 415, "only gzip"},
 		"not gzip":         {"", "gzip", "m a=1 1767225600000000000", 400, "gzip's format"},

@@ -73,9 +73,19 @@ func (s *server) serveLines(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(influxError(status, err)) // fails only if the client is gone
 }
 
-// readLineOptions lets InfluxDB's other parameters pass, such as org, rp and consistency.
+// defaultPolicy is the retention policy that InfluxDB takes for a write that names none.
+const defaultPolicy = "autogen"
+
+// readLineOptions lets InfluxDB's other parameters pass, such as consistency. Like InfluxDB 1.8, a cluster has one
+// organization, whatever org says.
 func readLineOptions(form *params.Form, tally *receipt) (f lineProtocol, err error) {
 	f.Now, f.Database = time.Now().UnixMilli(), []byte(cmp.Or(form.Get("db"), form.Get("bucket")))
+	if policy := form.Get("rp"); policy != defaultPolicy {
+		f.Policy = []byte(policy)
+	}
+	if bucket := form.Get("bucket"); bucket != "" && bucket != string(f.Database) {
+		return f, fault.New(fault.BadRequest, "db is %.64q, but bucket is %.64q; give one of them", f.Database, bucket)
+	}
 	if f.Precision, err = influx.ParsePrecision(form.Get("precision")); err != nil {
 		return f, fault.New(fault.BadRequest, "%v", err)
 	}

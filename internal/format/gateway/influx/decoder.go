@@ -29,7 +29,7 @@ const (
 
 // DecoderBytes bounds the memory of a Decoder for a message of the given size.
 func DecoderBytes(messageBytes int) int64 {
-	const perLineByte = 10 // for its fields, and for the parser's copies of what it unescapes or quotes in an error
+	const perLineByte = 11 // for its fields, a copy without its text, and for the parser's copies of what it unescapes or quotes in an error
 	return gateway.LabelsBytes + perLineByte*int64(min(messageBytes, MaxLineBytes))
 }
 
@@ -38,8 +38,9 @@ type Options struct {
 	Precision Precision
 	// Now, in milliseconds, is the time of a line that has none.
 	Now int64
-	// Database, if not empty, becomes the label db of the lines that have no such tag.
-	Database []byte
+	// Database and Policy, if not empty, become the labels db and rp. InfluxDB keeps a series apart for each pair of a
+	// database and a retention policy, and users keep sums under the same names as the readings, in another policy.
+	Database, Policy []byte
 }
 
 // A field is one of a line's values. Its reason is set if it cannot be saved.
@@ -60,7 +61,8 @@ var (
 
 	errLongLine      = fmt.Errorf("it is longer than the limit of %d bytes", MaxLineBytes)
 	errTooManyFields = fmt.Errorf("it has more than the limit of %d fields", MaxFields)
-	databaseLabel    = []byte("db")
+
+	databaseLabel, policyLabel = []byte("db"), []byte("rp")
 )
 
 // A Decoder reads a message's fields one at a time, in place.
@@ -131,7 +133,8 @@ func (d *Decoder) readLine(line []byte) error {
 			return err
 		}
 	}
-	d.labels.AddDefault(databaseLabel, d.options.Database)
+	d.labels.Merge(databaseLabel, d.options.Database)
+	d.labels.Merge(policyLabel, d.options.Policy)
 	d.badLabels = d.labels.Seal()
 	return nil
 }

@@ -36,15 +36,16 @@ func decodeAll(t testing.TB, message string, options Options) (results []string)
 
 func TestScript(t *testing.T) {
 	datadriven.RunTest(t, "testdata/lines", func(t *testing.T, d *datadriven.TestData) string {
-		var precision, database string
+		var precision, database, policy string
 		d.MaybeScanArgs(t, "precision", &precision)
 		d.MaybeScanArgs(t, "db", &database)
+		d.MaybeScanArgs(t, "rp", &policy)
 		unit, err := ParsePrecision(precision)
 		if err != nil {
 			return err.Error()
 		}
-		message := strings.ReplaceAll(d.Input, "<CR>", "\r")
-		return strings.Join(decodeAll(t, message, Options{Precision: unit, Now: 777, Database: []byte(database)}), "\n")
+		message := strings.NewReplacer("<CR>", "\r", "<BOM>", "\uFEFF", "<F8>", "\xF8").Replace(d.Input)
+		return strings.Join(decodeAll(t, message, Options{Precision: unit, Now: 777, Database: []byte(database), Policy: []byte(policy)}), "\n")
 	})
 }
 
@@ -93,7 +94,7 @@ func FuzzDecoder(f *testing.F) {
 		isTimeOrLimit := func(result string) bool {
 			return strings.Contains(result, ": the time ") || strings.Contains(result, "the limit of")
 		}
-		if want, isValid := countFields(message); isValid && !slices.ContainsFunc(results, isTimeOrLimit) {
+		if want, isValid := countFields(message); isValid && !strings.Contains(message, "\uFEFF") && !slices.ContainsFunc(results, isTimeOrLimit) {
 			if len(results) != want || slices.ContainsFunc(results, func(r string) bool { return strings.HasPrefix(r, "malformed") }) {
 				t.Fatalf("the parser finds %d fields, and the decoder %q", want, results)
 			}

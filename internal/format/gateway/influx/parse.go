@@ -2,6 +2,7 @@ package influx
 
 import (
 	"errors"
+	"unicode/utf8"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 
@@ -10,6 +11,9 @@ import (
 
 // parse reads any one line, with InfluxData's parser.
 func (d *Decoder) parse(line []byte) error {
+	if !utf8.Valid(line) {
+		line = withoutText(line) // text is never stored, so its encoding must not cost the line's numbers
+	}
 	parser := lineprotocol.NewDecoderWithBytes(line)
 	if !parser.Next() {
 		return nil

@@ -12,13 +12,14 @@ type splitter struct {
 
 // next returns the next line without its newline. A string in it may hold newlines.
 func (s *splitter) next() (line []byte, ok bool) {
-	if len(s.rest) == 0 {
+	// Programs on Windows begin a file with a byte order mark, and files get joined.
+	if s.rest = bytes.TrimPrefix(s.rest, []byte("\uFEFF")); len(s.rest) == 0 {
 		return nil, false
 	}
 	s.number = s.passed + 1
 	end := endOfLine(s.rest, 0)
 	if bytes.IndexByte(s.rest[:end], '"') >= 0 {
-		end = endPastStrings(s.rest)
+		end = endPastStrings(s.rest, func([]byte) {})
 		s.passed += bytes.Count(s.rest[:end], []byte("\n"))
 	}
 	line, s.rest, s.passed = s.rest[:end], s.rest[min(end+1, len(s.rest)):], s.passed+1
@@ -32,8 +33,20 @@ func endOfLine(text []byte, from int) int {
 	return len(text)
 }
 
-// endPastStrings returns the end of text's first line. A quote begins a string only as a field's value.
-func endPastStrings(text []byte) int {
+// withoutText returns a copy of a line in which the strings hold only spaces.
+func withoutText(line []byte) []byte {
+	line = bytes.Clone(line)
+	endPastStrings(line, func(content []byte) {
+		for i := range content {
+			content[i] = ' '
+		}
+	})
+	return line
+}
+
+// endPastStrings returns the end of text's first line, and visits the content of each string in it.
+// A quote begins a string only as a field's value.
+func endPastStrings(text []byte, visit func(content []byte)) int {
 	i := len(text) - len(bytes.TrimLeft(text, " "))
 	if text[i] == '#' {
 		return endOfLine(text, i)
@@ -49,6 +62,7 @@ func endPastStrings(text []byte) int {
 			if !ok {
 				return endOfLine(text, i)
 			}
+			visit(text[i+2 : closing])
 			i = closing
 		}
 	}

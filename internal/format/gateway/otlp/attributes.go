@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/prometheus/common/model"
-
 	"kestrelgrid.example/sluice/internal/format/protofield"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -69,23 +67,32 @@ func cutPair(message []byte) (key, value []byte, _ error) {
 
 // add takes a key and its AnyValue.
 func (a *attributes) add(key, anyValue []byte, names *namer) {
+	if translated, ok := a.translate(key, anyValue, names); ok {
+		a.put(translated)
+	}
+}
+
+// translate reports false, and sets a.err, if no label can have a key and its AnyValue.
+func (a *attributes) translate(key, anyValue []byte, names *namer) (_ attribute, ok bool) {
 	if a.err != nil {
-		return
+		return attribute{}, false
 	}
 	name, badKey := names.label(key)
 	value, badValue := textOf(anyValue)
-	if badKey != nil || badValue != nil {
-		a.err = cmp.Or(badKey, badValue)
+	a.err = cmp.Or(badKey, badValue)
+	return attribute{key, name, value}, a.err == nil
+}
+
+// put adds an attribute, unless its value is empty.
+func (a *attributes) put(added attribute) {
+	if a.err != nil || len(added.value) == 0 {
 		return
 	}
-	if len(value) == 0 || string(name) == model.MetricNameLabel {
-		return
-	}
-	if a.bytes += len(name) + len(value); a.bytes > series.MaxLabelBytes || len(a.all) == series.MaxLabels {
+	if a.bytes += len(added.name) + len(added.value); a.bytes > series.MaxLabelBytes || len(a.all) == series.MaxLabels {
 		a.err = errLargeAttributes
 		return
 	}
-	a.all = append(a.all, attribute{key, name, value})
+	a.all = append(a.all, added)
 }
 
 // finish sorts the labels. Where keys have become one name, it joins their values with semicolons, in the order of the keys.

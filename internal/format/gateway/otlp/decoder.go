@@ -5,14 +5,16 @@
 // A message in JSON is first rewritten as protobuf, by [FromJSON].
 //
 // For example, a monotonic sum grid.energy in the unit J, from the resource
-// {service.name: scada, meter.id: m1, host.name: gw7}, gives
+// {service.name: scada, service.instance.id: s1, meter.id: m1, host.name: gw7}, gives
 //
-//	grid_energy_joules_total{job="scada", meter_id="m1"}
-//	target_info{job="scada", meter_id="m1", host_name="gw7"}
+//	grid_energy_joules_total{job="scada", instance="s1", meter_id="m1"}
+//	target_info{job="scada", instance="s1", meter_id="m1", host_name="gw7"}
 //
 // It differs from Prometheus in three ways, each of which keeps data from being lost or changed unseen:
 //
-//   - Resource attributes outside OpenTelemetry's namespaces label every series, or meters would merge.
+//   - Whatever can tell two senders apart labels every series, or their samples would merge. That is the scope, each
+//     attribute whose name is taken, and every attribute of the resource. Only a resource with a job and an instance
+//     leaves out those that merely describe it.
 //   - A point that cannot be kept is refused by itself, and not with its whole request.
 //   - A point without a time or a value is refused, and so is an integer that a float would round.
 package otlp
@@ -29,7 +31,7 @@ import (
 )
 
 // DecoderBytes bounds the memory of a Decoder.
-const DecoderBytes = gateway.LabelsBytes + 3*attributesBytes + namerBytes + pointBytes + series.MaxKeyBytes + 16*maxInfoSamples
+const DecoderBytes = gateway.LabelsBytes + 4*attributesBytes + namerBytes + pointBytes + series.MaxKeyBytes + 16*maxInfoSamples
 
 // The fields that lead from a request to its points.
 const (
@@ -51,6 +53,7 @@ type Decoder struct {
 
 	namer    namer
 	resource resource
+	scope    attributes
 	metric   metric
 	point    point
 	given    int // of the point's samples
@@ -83,7 +86,12 @@ func (d *Decoder) Next() (series.Key, *chunk.Samples, error) {
 				return d.refuse(reason, err)
 			}
 		case seek(&d.metrics, scopeMetrics):
-			if err := d.metric.read(d.metrics.Bytes, &d.namer); err != nil {
+			lastKind := d.metric.kind
+			err := d.metric.read(d.metrics.Bytes, &d.namer)
+			if d.metric.kind != lastKind {
+				d.labels.forget()
+			}
+			if err != nil {
 				return d.refuse(gateway.Malformed, err)
 			}
 			d.points = protofield.Scan(d.metric.data)
@@ -91,12 +99,15 @@ func (d *Decoder) Next() (series.Key, *chunk.Samples, error) {
 			d.metrics = protofield.Scanner{}
 			return d.refuse(gateway.Malformed, protofield.ErrMalformed)
 		case seek(&d.scopes, resourceScopes):
+			d.labels.forget()
+			if err := d.scope.readScope(d.scopes.Bytes, &d.resource, &d.namer); err != nil {
+				return d.refuse(gateway.Malformed, err)
+			}
 			d.metrics = protofield.Scan(d.scopes.Bytes)
 		case d.resource.hasInfoLeft():
 			return d.nextInfo()
 		case seek(&d.resources, requestResources):
 			d.metric = metric{}
-			d.labels.forget()
 			if err := d.resource.read(d.resources.Bytes, &d.namer); err != nil {
 				return d.refuse(gateway.Malformed, err)
 			}
@@ -130,7 +141,7 @@ func (d *Decoder) readPoint(message []byte) (gateway.Reason, error) {
 	case err != nil:
 		return gateway.Unsupported, err
 	}
-	if err := d.labels.sealPoint(message, d.metric.kind, &d.resource, &d.namer); err != nil {
+	if err := d.labels.sealPoint(message, d.metric.kind, &d.resource, &d.scope, &d.namer); err != nil {
 		return gateway.BadLabels, err
 	}
 	d.resource.noteTime(d.point.time)
@@ -160,7 +171,7 @@ var targetInfo = []byte("target_info")
 func (d *Decoder) nextInfo() (series.Key, *chunk.Samples, error) {
 	d.metric, d.GaveInfo = metric{sentName: targetInfo}, true
 	d.resource.takeInfo(&d.samples)
-	if err := d.labels.seal(&d.resource, &d.resource.described); err != nil {
+	if _, err := d.labels.seal(&d.resource, "", &d.resource.complete); err != nil {
 		return d.refuse(gateway.BadLabels, err)
 	}
 	key, err := d.labels.Key(targetInfo, "", nil)

@@ -121,15 +121,26 @@ func addPoint(random *rand.Rand, m pmetric.Metric) anyPoint {
 	return number
 }
 
-var promotedKeys = []string{"meter.id", "region", "phase", "device.id"}
+var (
+	identifyingKeys = []string{"meter.id", "region", "device.id", "device.serial"}
+	descriptiveKeys = []string{"host.name", "process.pid"}
+)
 
 func randomRequest(t testing.TB, random *rand.Rand) pmetric.Metrics {
 	request := pmetric.NewMetrics()
 	resource := request.ResourceMetrics().AppendEmpty()
-	fill(t, random, resource.Resource().Attributes(), "service.name", "service.namespace", "service.instance.id", "host.name", "process.pid")
-	fill(t, random, resource.Resource().Attributes(), promotedKeys...)
+	fill(t, random, resource.Resource().Attributes(), "service.name", "service.instance.id")
+	if _, hasName := resource.Resource().Attributes().Get("service.name"); hasName {
+		fill(t, random, resource.Resource().Attributes(), "service.namespace")
+	}
+	fill(t, random, resource.Resource().Attributes(), slices.Concat(identifyingKeys, descriptiveKeys)...)
 	for range 1 + random.IntN(3) {
-		m := resource.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty()
+		scope := resource.ScopeMetrics().AppendEmpty()
+		if random.IntN(2) == 0 {
+			scope.Scope().SetName(pick(random, "modbus", "grid/dlms"))
+			fill(t, random, scope.Scope().Attributes(), "bus.id")
+		}
+		m := scope.Metrics().AppendEmpty()
 		m.SetName(pick(random, "grid.power", "grid_energy_total", "3phase--load", "http.duration.seconds", "strøm"))
 		m.SetUnit(pick(random, "", "W", "kW", "1", "s", "By/s", "{trips}", "%"))
 		switch random.IntN(4) {
@@ -149,7 +160,7 @@ func randomRequest(t testing.TB, random *rand.Rand) pmetric.Metrics {
 			p.SetTimestamp(pcommon.Timestamp(1767225600e9 + random.Int64N(600e9)))
 			p.SetFlags(pmetric.DefaultDataPointFlags.WithNoRecordedValue(random.IntN(8) == 0))
 			if random.IntN(2) == 0 {
-				fill(t, random, p.Attributes(), "phase", "a.b", "a_b", "a-b", "Zone", "2nd", "_private", "x__y", "job", "le", "__name__")
+				fill(t, random, p.Attributes(), "phase", "a.b", "a_b", "a-b", "Zone", "2nd", "_private", "x__y")
 			} else { // the same keys as before, with other values
 				for key := range before.All() {
 					p.Attributes().PutStr(key, pick(random, "b", "c\x01"))
@@ -182,16 +193,26 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func TestSeriesAreThoseThatPrometheusMakes(t *testing.T) {
+// settingsFor has Prometheus promote what Sluice does.
+func settingsFor(resource pcommon.Resource) prometheus.Settings {
 	defaults := config.DefaultOTLPConfig
-	defaults.PromoteResourceAttributes = promotedKeys
-	settings := prometheus.Settings{
-		AddMetricSuffixes: true, PromoteResourceAttributes: prometheus.NewPromoteResourceAttributes(defaults),
+	defaults.PromoteResourceAttributes = identifyingKeys
+	_, hasName := resource.Attributes().Get("service.name")
+	if _, hasInstance := resource.Attributes().Get("service.instance.id"); !hasName || !hasInstance {
+		defaults.PromoteResourceAttributes = slices.Concat(identifyingKeys, descriptiveKeys)
+	}
+	return prometheus.Settings{
+		AddMetricSuffixes: true, PromoteScopeMetadata: true, PromoteResourceAttributes: prometheus.NewPromoteResourceAttributes(defaults),
 		LabelNameUnderscoreSanitization:      defaults.LabelNameUnderscoreSanitization,
 		LabelNamePreserveMultipleUnderscores: defaults.LabelNamePreserveMultipleUnderscores,
 	}
+}
+
+// Prometheus drops an attribute whose name is taken, so TestScript has those cases.
+func TestSeriesAreThoseThatPrometheusMakes(t *testing.T) {
 	for seed := range uint64(2000) {
 		request, want := randomRequest(t, rand.New(rand.NewPCG(seed, 0))), new(recorder)
+		settings := settingsFor(request.ResourceMetrics().At(0).Resource())
 		must(prometheus.NewPrometheusConverter(want).FromMetrics(context.Background(), request, settings))
 		text := must(new(pmetric.JSONMarshaler).MarshalMetrics(request))
 		for _, message := range [][]byte{must(new(pmetric.ProtoMarshaler).MarshalMetrics(request)), must(FromJSON(text))} {

@@ -3,6 +3,8 @@ package otlp
 import (
 	"bytes"
 
+	"github.com/prometheus/common/model"
+
 	"kestrelgrid.example/sluice/internal/format/gateway"
 	"kestrelgrid.example/sluice/internal/format/protofield"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -28,7 +30,7 @@ type slot struct {
 	index int
 }
 
-// forget makes the next point take the long way, as it must in another resource.
+// forget makes the next point take the long way, as it must in another resource or scope, or in a metric of another kind.
 func (l *labeller) forget() { l.canReplace = false }
 
 // beginPoint is followed by a call of offer for each of a point's attributes, and then by sealPoint.
@@ -55,7 +57,7 @@ func (l *labeller) offer(pair []byte) {
 }
 
 // sealPoint seals the labels of a point, whose metric is of the given kind.
-func (l *labeller) sealPoint(point []byte, kind protofield.Tag, r *resource, names *namer) error {
+func (l *labeller) sealPoint(point []byte, kind protofield.Tag, r *resource, scope *attributes, names *namer) error {
 	if l.canReplace && l.replaced == len(l.slots) {
 		return l.Reseal()
 	}
@@ -74,36 +76,48 @@ func (l *labeller) sealPoint(point []byte, kind protofield.Tag, r *resource, nam
 		l.slots = append(l.slots, slot{key: a.key})
 	}
 	l.attributes.finish()
-	err := l.seal(r, &l.attributes, &r.promoted)
-	l.canReplace = err == nil && len(l.attributes.all) == sent && l.findSlots(names)
+	hasClash, err := l.seal(r, boundLabelOf(kind), &l.attributes, scope, r.promoted())
+	if l.canReplace = err == nil && !hasClash && len(l.attributes.all) == sent; l.canReplace {
+		l.findSlots(names)
+	}
 	return err
 }
 
-// seal takes the resource's job and instance, and then the lists' attributes. Of two with one name, the first stays.
-func (l *labeller) seal(r *resource, lists ...*attributes) error {
+// seal takes the resource's job and instance, and then the lists' attributes. It reports whether an attribute's name was
+// taken, by an earlier label, by the metric's name, or by the label that the series will get for its bound.
+func (l *labeller) seal(r *resource, boundLabel string, lists ...*attributes) (hasClash bool, _ error) {
 	l.forget()
 	l.Reset()
 	l.Add(jobLabel, r.job)
 	l.Add(instanceLabel, r.instance)
 	for _, list := range lists {
 		if list.err != nil {
-			return list.err
+			return false, list.err
 		}
 		for _, a := range list.all {
-			l.AddDefault(a.name, a.value)
+			if string(a.name) == model.MetricNameLabel || string(a.name) == boundLabel {
+				a.name, hasClash = gateway.Exported(a.name), true
+			}
+			hasClash = l.Merge(a.name, a.value) || hasClash
 		}
 	}
-	return l.Seal()
+	return hasClash, l.Seal()
 }
 
-// findSlots reports false if a label might not have its attribute's value.
-func (l *labeller) findSlots(names *namer) bool {
+func (l *labeller) findSlots(names *namer) {
 	for i := range l.slots {
 		name, _ := names.label(l.slots[i].key) // it has done so before
-		if bytes.Equal(name, jobLabel) || bytes.Equal(name, instanceLabel) {
-			return false
-		}
 		l.slots[i].index = l.Index(name)
 	}
-	return true
+}
+
+// boundLabelOf names the label that holds a bound in the series of a metric of this kind, if there is one.
+func boundLabelOf(kind protofield.Tag) string {
+	switch kind {
+	case histogram:
+		return asBucket.label()
+	case summary:
+		return asQuantile.label()
+	}
+	return ""
 }

@@ -14,28 +14,14 @@ import (
 
 const resourceAttribute = 1<<3 | protofield.Bytes
 
-var jobLabel, instanceLabel = []byte(model.JobLabel), []byte(model.InstanceLabel)
-
-// ownNamespaces are those of OpenTelemetry's semantic conventions for resources. Their attributes describe the
-// sending program and its machine, and change with a restart or an upgrade, so they would cut every series in two.
-var ownNamespaces = []string{
-	"android", "app", "aws", "azure", "browser", "cicd", "cloud", "cloudfoundry", "container", "deployment", "device", "faas", "gcp",
-	"heroku", "host", "k8s", "mainframe", "net", "network", "oci", "openshift", "os", "otel", "process", "server", "service",
-	"telemetry", "url", "user_agent", "vcs", "webengine", "zos",
-}
-
-// isPromoted reports whether a resource's attribute labels all of its series. The id of a device is what tells meters apart.
-func isPromoted(key []byte) bool {
-	namespace, _, hasNamespace := bytes.Cut(key, []byte("."))
-	return !hasNamespace || !slices.Contains(ownNamespaces, string(namespace)) || string(key) == "device.id"
-}
+var jobLabel, instanceLabel, namespaceLabel = []byte(model.JobLabel), []byte(model.InstanceLabel), []byte("service_namespace")
 
 // A resource is what the points of one ResourceMetrics message share.
 type resource struct {
 	job, instance []byte
-	// promoted labels its points. described labels its target_info, and has all attributes but those in job and instance.
-	promoted, described attributes
-	hasInfo             bool
+	// complete has every attribute but those in job and instance, and labels target_info. identifying lacks the descriptive ones.
+	complete, identifying attributes
+	hasInfo               bool
 
 	// The kept points lie between first and last. takeInfo then moves first along.
 	points      int
@@ -44,10 +30,11 @@ type resource struct {
 
 // read fails only if the message is malformed.
 func (r *resource) read(message []byte, names *namer) error {
-	r.promoted.reset()
-	r.described.reset()
+	r.complete.reset()
+	r.identifying.reset()
 	r.job, r.instance, r.hasInfo, r.points, r.first, r.last = nil, nil, false, 0, series.MaxTime, series.MinTime
 	var namespace []byte
+	var badIdentity error
 	fields := protofield.Scan(message)
 	for seek(&fields, resourceHeader) {
 		pairs := protofield.Scan(fields.Bytes)
@@ -65,26 +52,42 @@ func (r *resource) read(message []byte, names *namer) error {
 				r.instance, err = textOf(value)
 			default:
 				r.hasInfo = true
-				if r.described.add(key, value, names); isPromoted(key) {
-					r.promoted.add(key, value, names)
+				if r.complete.add(key, value, names); !isDescriptive(key) {
+					r.identifying.add(key, value, names)
 				}
 			}
-			r.promoted.err = cmp.Or(r.promoted.err, err)
+			badIdentity = cmp.Or(badIdentity, err)
 		}
 		if err := pairs.Err(); err != nil {
 			return err
 		}
 	}
-	if len(namespace)+len(r.job) > series.MaxLabelBytes {
-		r.promoted.err = errLargeAttributes
-	} else if len(namespace) > 0 && len(r.job) > 0 {
+	switch {
+	case len(namespace)+len(r.job) > series.MaxLabelBytes:
+		badIdentity = errLargeAttributes
+	case len(r.job) == 0:
+		r.complete.put(attribute{name: namespaceLabel, value: namespace})
+	case len(namespace) > 0:
 		r.job = slices.Concat(namespace, []byte("/"), r.job)
 	}
-	r.promoted.finish()
-	r.described.finish()
-	isIdentifying := func(a attribute) bool { return bytes.Equal(a.name, jobLabel) || bytes.Equal(a.name, instanceLabel) }
-	r.hasInfo = r.hasInfo && (len(r.job)+len(r.instance) > 0 || slices.ContainsFunc(r.described.all, isIdentifying))
+	r.complete.err, r.identifying.err = cmp.Or(badIdentity, r.complete.err), cmp.Or(badIdentity, r.identifying.err)
+	r.complete.finish()
+	r.identifying.finish()
+	namesTarget := func(a attribute) bool { return bytes.Equal(a.name, jobLabel) || bytes.Equal(a.name, instanceLabel) }
+	r.hasInfo = r.hasInfo && (len(r.job)+len(r.instance) > 0 || slices.ContainsFunc(r.complete.all, namesTarget))
 	return fields.Err()
+}
+
+// isIdentified reports whether the resource has a job and an instance. OpenTelemetry requires that pair to be unique.
+func (r *resource) isIdentified() bool { return len(r.job) > 0 && len(r.instance) > 0 }
+
+// promoted returns the attributes that label the resource's points. Without a job and an instance, any attribute may be
+// all that tells two senders apart.
+func (r *resource) promoted() *attributes {
+	if r.isIdentified() {
+		return &r.identifying
+	}
+	return &r.complete
 }
 
 func (r *resource) noteTime(t int64) {
