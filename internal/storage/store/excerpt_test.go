@@ -229,6 +229,28 @@ func TestAJobOfMostSeriesReadsOnlyTheEdgeOfTheDayBefore(t *testing.T) {
 	})
 }
 
+// The seventh release told an edge from a full copy by a field, which the sixth drops from the manifest.
+func TestAnEdgeThatWasStoredAsAFullCopyIsMadeAgain(t *testing.T) {
+	withNights(t, 300, func(n *nights) {
+		dayBefore := stream.Request{Start: lastNight.Start - day, End: lastNight.Start - 1}
+		want, _ := n.read(dayBefore, "*")
+		n.learn(dailyJob("*", oslo, 1))
+		edges := func() []*version.Excerpt {
+			return version.Where(n.versions.Current().Excerpts, func(e *version.Excerpt) bool { return e.Form == version.Edge })
+		}
+		stored := edges()
+		for _, e := range stored {
+			e.Form = version.FullCopy
+		}
+		got, _ := n.read(dayBefore, "*")
+		check(n, compare(got, want))
+		n.learn(dailyJob("*", oslo, 1))
+		if len(stored) == 0 || len(edges()) != len(stored) || slices.Contains(n.versions.Current().Excerpts, stored[0]) {
+			n.Errorf("of %d edges, %d were made again, or an old one is left", len(stored), len(edges()))
+		}
+	})
+}
+
 func TestAJobOfMostSeriesKeepsOnlySummariesAndAnEdge(t *testing.T) {
 	withNights(t, 300, func(n *nights) {
 		save(n, n.Store, numbered(7), evenly(shortNight.Start+1, day/2, 2, 5)) // the witness has to decode around these

@@ -45,7 +45,6 @@ type Order struct {
 
 	form     version.ExcerptForm
 	cuts     []int64
-	from     int64 // as in version.Excerpt
 	MaxBytes int64
 	// IsUrgent says that a night may be reading the origin now, and that the excerpt is quick to make.
 	IsUrgent bool
@@ -123,7 +122,7 @@ func (p *Plan) describeEdge(f *version.SegmentFile, o *Order) bool {
 	if i == len(o.cuts) || !version.IsOfOneDay(f) || length < chunk.Window/2 || f.Times.End < p.present-edgeLife.Milliseconds() {
 		return false
 	}
-	o.form, o.from, o.cuts = version.FullCopy, o.cuts[i], o.cuts[i:]
+	o.form, o.cuts = version.Edge, o.cuts[i:]
 	o.MaxBytes = min(o.MaxBytes, f.Size/edgeShare+excerptSlack)
 	return true
 }

@@ -59,10 +59,16 @@ func (in StandIns) SegmentsIn(all []*version.SegmentFile, span piece.Range, cont
 		}
 		e := in.best(f.Number, func(e *version.Excerpt) bool {
 			isCutAt := func(t int64) bool { return f.IsCutAt(t) && !slices.Contains(e.Cuts, t) }
-			if e.Form == version.FullCopy {
-				return e.From == 0 || e.From <= span.Start
+			switch e.Form {
+			case version.FullCopy:
+				return true
+			case version.Edge:
+				return e.Cuts[0] <= span.Start
+			case version.Summaries:
+				return !isCutAt(span.Start) && !isCutAt(span.End+1) && content == stream.Digests
+			default:
+				return false
 			}
-			return e.Form == version.Summaries && content == stream.Digests && !isCutAt(span.Start) && !isCutAt(span.End+1)
 		})
 		if e == nil {
 			segments = append(segments, f)

@@ -23,7 +23,7 @@ var errTooLarge = errors.New("the excerpt is too large")
 // Write carries out an order. It reads a finished file, so that seals, merges and mends need not know
 // of excerpts, and none waits for one. The origin may therefore have gone when the excerpt is ready.
 func Write(s *version.Set, c *version.Contents, o *Order, pause func() error) error {
-	e := &version.Excerpt{Origin: o.Origin.Number, Subject: o.subject.Name, Form: o.form, MaxBytes: o.MaxBytes, Cuts: o.cuts, From: o.from}
+	e := &version.Excerpt{Origin: o.Origin.Number, Subject: o.subject.Name, Form: o.form, MaxBytes: o.MaxBytes, Cuts: o.cuts}
 	w := &writer{versions: s, contents: c, pause: pause, order: o, Excerpt: e}
 	write := w.writeSegment
 	if o.table != nil {
@@ -92,7 +92,7 @@ func (w *writer) writeTable() error {
 
 // writeSegment falls back on lesser forms, since the plan has only estimated the size.
 func (w *writer) writeSegment() error {
-	for ; w.Form == version.FullCopy || w.Form == version.Summaries && len(w.Cuts) > 0 && w.From == 0; w.Form-- {
+	for ; w.Form != version.TooLarge; w.Form = w.lesserForm() {
 		parts, err := output.WriteSegments(w.versions, w.partStarts(), w.fill)
 		switch {
 		case errors.Is(err, errTooLarge), version.SizeOf(parts) > w.MaxBytes:
@@ -106,8 +106,15 @@ func (w *writer) writeSegment() error {
 		}
 		return w.rename(version.FilesOf(parts))
 	}
-	w.Form = version.TooLarge
 	return nil
+}
+
+// lesserForm returns the form to try if the present one is too large. Summaries are of use only beside a cut.
+func (w *writer) lesserForm() version.ExcerptForm {
+	if w.Form == version.FullCopy && len(w.Cuts) > 0 {
+		return version.Summaries
+	}
+	return version.TooLarge
 }
 
 // minPartTime is the time below which reading a part's other fragments costs less than another file does.
@@ -116,7 +123,7 @@ const minPartTime = time.Hour
 // partStarts returns the cuts at which a new file begins, so that a night reads little of the days beside it.
 // A segment of many days has few samples of each, and would need too many files.
 func (w *writer) partStarts() (starts []int64) {
-	if w.Form == version.Summaries || w.From != 0 || version.PeriodOf(w.order.segment.Times).Level > 0 {
+	if w.Form != version.FullCopy || version.PeriodOf(w.order.segment.Times).Level > 0 {
 		return nil
 	}
 	for i, t := range w.Cuts {
@@ -130,7 +137,7 @@ func (w *writer) partStarts() (starts []int64) {
 // sources returns the files from which a segment's excerpt is made. A job with new borders, as a look-back gives them,
 // only needs the former copy cut once more, and that is a small part of the origin.
 func (w *writer) sources() []*version.SegmentFile {
-	if e := w.order.former; e != nil && e.Form == version.FullCopy && e.From == 0 {
+	if e := w.order.former; e != nil && e.Form == version.FullCopy {
 		return appendParts(nil, w.order.segment, e)
 	}
 	return []*version.SegmentFile{w.order.segment}
@@ -172,7 +179,7 @@ func (w *writer) addSeries(row table.Row, origin *segment.Cursor) error {
 // addFragment adds the one that origin has picked, and decodes it only if it must be cut.
 func (w *writer) addFragment(row table.Row, origin *segment.Cursor, fragment chunk.Summary) (err error) {
 	if w.endOfStretch(fragment.MinTime) >= fragment.MaxTime {
-		if w.encoded = w.encoded[:0]; w.Form == version.FullCopy {
+		if w.encoded = w.encoded[:0]; w.Form != version.Summaries {
 			if w.encoded, err = origin.AppendEncoded(w.encoded, &w.codec); err != nil {
 				return err
 			}
@@ -183,7 +190,7 @@ func (w *writer) addFragment(row table.Row, origin *segment.Cursor, fragment chu
 	rest = rest.Between(w.start(), series.MaxTime)
 	for err == nil && rest.Len() > 0 {
 		stretch := rest.Between(rest.Times[0], w.endOfStretch(rest.Times[0]))
-		if w.encoded = w.encoded[:0]; w.Form == version.FullCopy {
+		if w.encoded = w.encoded[:0]; w.Form != version.Summaries {
 			w.encoded = w.codec.Append(w.encoded, stretch)
 		}
 		rest, err = rest.Slice(stretch.Len(), rest.Len()), w.add(row, stretch.Summarize(), w.encoded)
@@ -191,8 +198,13 @@ func (w *writer) addFragment(row table.Row, origin *segment.Cursor, fragment chu
 	return err
 }
 
-// start returns the first time that the excerpt holds. It is one of its cuts, unless it is the first of all.
-func (w *writer) start() int64 { return cmp.Or(w.From, series.MinTime) }
+// start returns the first time that the excerpt holds.
+func (w *writer) start() int64 {
+	if w.Form == version.Edge {
+		return w.Cuts[0]
+	}
+	return series.MinTime
+}
 
 // endOfStretch returns the last time that no cut divides from t.
 func (w *writer) endOfStretch(t int64) int64 {

@@ -35,13 +35,13 @@ type Excerpt struct {
 
 	// No fragment of a segment's excerpt has samples both before one of Cuts and from it on.
 	Cuts []int64 `json:",omitempty"`
-	// From, if not zero, makes it an edge: it lacks the samples before that time, and serves only scans that need none of those.
-	From int64 `json:",omitzero"`
 	// Parts hold consecutive stretches of time. There are none if the segment has none of the series.
 	Parts []*ExcerptPart `json:",omitempty"`
 }
 
-// An ExcerptForm says how much an excerpt has. A greater one serves more scans.
+// An ExcerptForm says how much an excerpt has. Up to FullCopy, a greater one serves more scans. A release reads only the
+// forms that it knows, and keeps the form when it rewrites a manifest, whereas it drops a field that it does not know.
+// So whatever changes the meaning of an excerpt's files must be a new form.
 type ExcerptForm int
 
 const (
@@ -52,6 +52,8 @@ const (
 	Summaries
 	// FullCopy has the series' samples.
 	FullCopy
+	// Edge has their samples from the first of Cuts on, and serves only scans that need no earlier ones.
+	Edge
 )
 
 // An ExcerptPart is one file of a segment's excerpt.
@@ -86,7 +88,9 @@ func (e *Excerpt) isDamaged() bool {
 // ExcerptOf returns a file's sound excerpt for a subject, or nil.
 func (c *Contents) ExcerptOf(origin int64, s *Subject) *Excerpt {
 	for _, e := range c.Excerpts {
-		if e.Origin == origin && e.Subject == s.Name && !e.isDamaged() {
+		// The seventh release stored edges as full copies, and what they lack is not recorded reliably.
+		isMislabelled := s.EdgeOf != nil && e.Form == FullCopy
+		if e.Origin == origin && e.Subject == s.Name && !e.isDamaged() && !isMislabelled {
 			return e
 		}
 	}
