@@ -19,6 +19,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/dev/promtest"
 	"kestrelgrid.example/sluice/internal/format/gateway/influx"
 	"kestrelgrid.example/sluice/internal/format/gateway/otlp"
@@ -93,6 +94,24 @@ func TestEachRetentionPolicyHasSeriesOfItsOwn(t *testing.T) {
 	if want := []string{usual, usual, `{__name__="m",db="grid",rp="hourly"} 1 @0`}; !slices.Equal(*saved, want) {
 		t.Errorf("saved %q, want %q", *saved, want)
 	}
+}
+
+func TestARetriedLineWithoutATimeIsSavedOnce(t *testing.T) {
+	knownbug.Expect(t, "the retry has another time", func(t *testing.T) {
+		var times []int64
+		for range 2 { // a sender retries at any server
+			f := newFixture(t)
+			f.save = inBatches(func(_ context.Context, batch []write.Series, _ int64) (write.Result, error) {
+				times = append(times, batch[0].Times...) // one shard has saved its part
+				return write.Result{}, fault.New(fault.Unavailable, "another shard has no leader")
+			})
+			f.postTo("/write", strings.NewReader("m value=1"))
+			time.Sleep(2 * time.Millisecond)
+		}
+		if len(slices.Compact(times)) > 1 {
+			t.Errorf("the retry has another time: %v", times)
+		}
+	})
 }
 
 func TestBodiesThatCannotBeReadSaveNothing(t *testing.T) {

@@ -181,7 +181,8 @@ func (r rig) exportThroughFailures(exporter *otlpmetrichttp.Exporter) {
 
 func export(ctx context.Context, exporter *otlpmetrichttp.Exporter, meter int, data metricdata.Aggregation) error {
 	return exporter.Export(ctx, &metricdata.ResourceMetrics{
-		Resource:     resource.NewSchemaless(attribute.String("service.name", "scada"), attribute.String("host.name", "gw7"), attribute.Int("meter.id", meter)),
+		Resource: resource.NewSchemaless(attribute.String("service.name", "scada"), attribute.String("service.instance.id", "s1"),
+			attribute.String("host.name", "gw7"), attribute.Int("meter.id", meter)),
 		ScopeMetrics: []metricdata.ScopeMetrics{{Metrics: []metricdata.Metrics{{Name: "grid.power", Unit: "W", Data: data}}}},
 	})
 }
