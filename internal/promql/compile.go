@@ -198,6 +198,7 @@ func (c *compiler) instant(e *parser.VectorSelector, g grid, function string) ve
 func (c *compiler) rangeSelection(e *parser.MatrixSelector, w *window) vector {
 	selector := e.VectorSelector.(*parser.VectorSelector)
 	w.Range, w.Anchored, w.Smoothed = e.Range.Milliseconds(), selector.Anchored, selector.Smoothed
+	c.hasAnchors = c.hasAnchors || w.hasAnchors()
 	return c.selection(selector, w)
 }
 

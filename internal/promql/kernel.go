@@ -187,6 +187,11 @@ func (w *window) fromTable() stepFunc {
 		usesTime = w.usesTimeOfStep()
 	)
 	return func(times []int64, values []float64, step int) float64 {
+		start, end := w.bounds(step)
+		if w.hasAnchors() { // of a long look-back, only the last sample counts
+			within, _ := slices.BinarySearch(times, start+1)
+			times, values = times[max(within-1, 0):], values[max(within-1, 0):]
+		}
 		if ends.first > 0 {
 			times = times[:ends.first]
 		} else if from := len(times) - ends.last; ends.last > 0 && from > 0 {
@@ -201,7 +206,6 @@ func (w *window) fromTable() stepFunc {
 			args[i] = append(args[i][:0], prometheus.Sample{F: arg.at(step)})
 		}
 		// The range's end stands for the step's time where it can, since an offset of centuries fits no time.Duration.
-		start, end := w.bounds(step)
 		if helper.Ts = end; usesTime {
 			helper.Ts = w.Grid.Time(step)
 		}

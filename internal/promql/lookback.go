@@ -154,6 +154,11 @@ func (p *Plan) ExportWarnings() []string {
 	if p == nil || p.SparseInterval() == 0 {
 		return nil
 	}
+	if p.hasAnchors {
+		return []string{fmt.Sprintf("steps or ranges of matching series leave out some of the time: their samples "+
+			"lie up to %v apart, and a step looks only %v beyond its range; set --lookback (lookback_delta) to their longest silence",
+			model.Duration(p.SparseInterval()), model.Duration(milliseconds(p.lookback)))}
+	}
 	if p.isTimeWeighted {
 		return []string{fmt.Sprintf("the means of matching series leave out some of the time: most of their samples "+
 			"lie %v or more apart, and each holds for only %v; set --lookback (lookback_delta) to their longest silence",

@@ -59,6 +59,7 @@ type Plan struct {
 	combines       bool
 	usesZone       bool
 	isTimeWeighted bool
+	hasAnchors     bool
 
 	// origins has one for each selector, until they are verified. recompile then takes into account what differs.
 	origins   []*origin

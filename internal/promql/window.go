@@ -56,6 +56,9 @@ func (w *window) usesTimeOfStep() bool {
 // selectsNewest reports whether only a range's newest sample counts. A staleness marker then hides the series.
 func (w *window) selectsNewest() bool { return w.Function == selectValue || w.Function == selectTime }
 
+// hasAnchors reports whether w is a range that also takes the nearest samples beyond its ends.
+func (w *window) hasAnchors() bool { return w.Range > 0 && (w.Anchored || w.Smoothed) }
+
 // over evaluates w on each series of in, which has staleness markers only if w.selectsNewest.
 func (w *window) over(env *Env, in samples) columns {
 	return func(emit func(column) error) error {
@@ -109,12 +112,13 @@ type slider struct {
 	isPinned bool
 	pinned   float64
 
-	open   bool
-	step   int           // the first one that is not decided
-	held   chunk.Samples // the samples that it and later steps need
-	room   chunk.Samples // is empty, and has the memory in which those lie
-	column column        // has no values until the block has a point
-	pace   pace          // of the series, if the window has a look-back
+	open    bool
+	step    int           // the first one that is not decided
+	held    chunk.Samples // the samples that it and later steps need
+	room    chunk.Samples // is empty, and has the memory in which those lie
+	column  column        // has no values until the block has a point
+	pace    pace          // of the series, if the window has a look-back
+	anchors anchorWatch   // of the series, if the window has anchors
 }
 
 const (
@@ -133,7 +137,7 @@ func (s *slider) add(key series.Key, run chunk.Samples) error {
 			return err
 		}
 		s.open, s.step, s.column.key = true, 0, append(s.column.key[:0], key...)
-		s.pace = pace{}
+		s.pace, s.anchors = pace{}, anchorWatch{}
 		s.landmarks.forget()
 		if s.weigher != nil {
 			s.weigher.begin()
@@ -143,6 +147,11 @@ func (s *slider) add(key series.Key, run chunk.Samples) error {
 		// A streak is reported at once, since the stream may break before the series ends.
 		if interval := s.pace.add(s.window, run); interval > 0 && s.env.Sparse != nil {
 			s.env.Sparse(milliseconds(interval))
+		}
+	}
+	if s.hasAnchors() && s.env.Sparse != nil {
+		if silence := s.anchors.add(s.window, run.Times); silence > 0 {
+			s.env.Sparse(milliseconds(silence))
 		}
 	}
 	if err := s.env.worked(runWork + run.Len()); err != nil {

@@ -153,6 +153,52 @@ func TestThePlannersRecipeReadsARegister(t *testing.T) {
 	}
 }
 
+// Each register rises by 10 in an hour. One is read once a day, and the other is silent for a night.
+func TestThePlannersRecipeLosesNoEnergyInASilence(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	for meter, isRead := range map[string]func(time.Time) bool{
+		"daily":  func(at time.Time) bool { return at.Hour() == 6 },
+		"outage": func(at time.Time) bool { return at.Before(utc(10, 18, 0)) || at.After(utc(11, 5, 0)) },
+	} {
+		register := client.Series{Labels: map[string]string{"__name__": "grid_energy_watthours_total", "plan": "p07", "meter": meter}}
+		for at, count := utc(-1, 0, 0), 0.0; at.Before(utc(33, 0, 0)); at, count = at.Add(time.Hour), count+10 {
+			if isRead(at) {
+				register.Timestamps, register.Values = append(register.Timestamps, at.UnixMilli()), append(register.Values, count)
+			}
+		}
+		check(t, connect(t, c).Write(t.Context(), register))
+	}
+	recipe := strings.NewReplacer("--month last", "--month 2025-10", "--out energy.csv", "").Replace(e2e.Recipe(t, "docs/planners.md", "anchored"))
+	export := func(recipe string) (totals map[string]float64, hasWarned bool) {
+		out := e2e.Shell(t, t.TempDir(), recipe, "SLUICE_SERVER="+c.URL).Succeeded()
+		totals = map[string]float64{}
+		for text := range strings.Lines(out.Stdout) {
+			var line struct {
+				Metric map[string]string
+				Values []float64
+			}
+			check(t, json.Unmarshal([]byte(text), &line))
+			for _, value := range line.Values {
+				totals[line.Metric["meter"]] += value
+			}
+		}
+		return totals, strings.Contains(out.Stderr, "longest silence")
+	}
+	// Oslo's October has 745 hours, and 744 lie between the daily readings at either end.
+	if totals, hasWarned := export(recipe); totals["daily"] != 7440 || totals["outage"] != 7450 || hasWarned {
+		t.Errorf("the days add up to %v; has it warned: %v", totals, hasWarned)
+	}
+	for _, meter := range []string{"daily", "outage"} {
+		for _, modifier := range []string{"anchored", "smoothed"} {
+			short := strings.NewReplacer("--lookback 35d", "--lookback 2h", `plan="p07"`, `meter="`+meter+`"`, "anchored", modifier)
+			if totals, hasWarned := export(short.Replace(recipe)); !hasWarned {
+				t.Errorf("with a short look-back, %s ranges add up to %v without a warning", modifier, totals)
+			}
+		}
+	}
+}
+
 func TestTheMeanSoFarCountsNoTimeThatHasNotCome(t *testing.T) {
 	t.Parallel()
 	c, now, table := up(t, 1), time.Now(), filepath.Join(t.TempDir(), "table")

@@ -190,14 +190,7 @@ func TestThePlannersPageCountsAMeterOnceWhenItChangesFeeder(t *testing.T) {
 		report(device, (device+1)%3, 5, utc(26, 12, 0), utc(29, 0, 0))
 	}
 	check(t, connect(t, c).Write(t.Context(), all...))
-	query := "--query '" + strings.TrimSpace(e2e.Snippets(t, "docs/planners.md", "promql")[0].Text) + "'"
-	countOnce := func(text string) string {
-		if strings.Contains(text, "--step 1m ") {
-			return strings.Replace(text, "--match "+power, query, 1)
-		}
-		return keepTheCluster(text)
-	}
-	answers, out := follow(t, t.TempDir(), countOnce, "SLUICE_SERVER="+c.URL)
+	answers, out := follow(t, t.TempDir(), keepTheCluster, "SLUICE_SERVER="+c.URL)
 	requireAnswers(t, answers, out, "fdr-0=30, fdr-1=20, fdr-2=10",
 		"fdr-0 2025-10-25=30, fdr-0 2025-10-26=30, fdr-0 2025-10-27=5, "+
 			"fdr-1 2025-10-25=20, fdr-1 2025-10-26=20, fdr-1 2025-10-27=5", 3*96, 30)
