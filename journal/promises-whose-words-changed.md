@@ -1,7 +1,7 @@
 # Promises whose words changed
 
 A model listed every promise of the manual at commit 3d8839f, and where its pages contradicted each other. The cheap way to end a contradiction is to promise less. So each change of words since then is listed here, with its reason.
-Some [do stand in for a fix](#words-in-place-of-a-fix), and the manual has each of those as a [known issue](../docs/known-issues.md).
+Some [do stand in for a fix](#words-in-place-of-a-fix), and the manual has each of those as a [known issue](../README.md#known-issues).
 
 ## Promises that grew
 

@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
-// docs/known-issues.md names every such test.
+// The README's known issues name every such test.
 //
 // The test asserts the right behaviour, and must fail with the given symptom. So neither a fix nor another failure goes
 // unnoticed:
@@ -35,7 +35,7 @@ func Expect(t *testing.T, symptom string, test func(*testing.T)) {
 	case err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
 		t.Skipf("the test of a known bug cannot run here:\n%s", output)
 	case err == nil:
-		t.Errorf("the test of a known bug passes; if the bug is fixed, remove this mark and its row in docs/known-issues.md:\n%s", output)
+		t.Errorf("the test of a known bug passes; if the bug is fixed, remove this mark and its row in the README:\n%s", output)
 	case !strings.Contains(string(output), symptom):
 		t.Errorf("the test of a known bug fails without saying %q: %v:\n%s", symptom, err, output)
 	default:

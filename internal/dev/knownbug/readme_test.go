@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-func TestTheKnownIssuesNameEveryKnownBugAndNoOther(t *testing.T) {
+func TestTheREADMENamesEveryKnownBugAndNoOther(t *testing.T) {
 	project, testName := os.DirFS("../../.."), regexp.MustCompile(`\bTest[A-Z]\w+`)
 	var marked []string
 	err := fs.WalkDir(project, ".", func(path string, _ fs.DirEntry, err error) error {
@@ -27,19 +27,19 @@ func TestTheKnownIssuesNameEveryKnownBugAndNoOther(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	page, err := fs.ReadFile(project, "docs/known-issues.md")
+	readme, err := fs.ReadFile(project, "README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	named := testName.FindAllString(string(page), -1)
+	named := testName.FindAllString(string(readme), -1)
 	for _, test := range marked {
 		if !slices.Contains(named, test) {
-			t.Errorf("%q is expected to fail, but is not in docs/known-issues.md", test)
+			t.Errorf("%q is expected to fail, but is not among the README's known issues", test)
 		}
 	}
 	for _, test := range named {
 		if !slices.Contains(marked, test) {
-			t.Errorf("docs/known-issues.md names %s, but it is not expected to fail", test)
+			t.Errorf("the README has %s as a known issue, but it is not expected to fail", test)
 		}
 	}
 }
