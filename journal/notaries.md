@@ -37,6 +37,23 @@ The walks catch a replica that believes one notary, or a log that ends before it
 
 The simulation cuts the power in all six orders, with gaps of 0, 7 ms, 3 s and 30 s, and with each site dead in turn. Unsynced writes are dropped. In those 57 runs, writes resumed 2.3 to 7.5 s after the power. On real processes, with unsynced writes dropped, the same tester measured 4 to 5 s after a blackout at one instant.
 
+## Notaries must not stop a shard
+
+Testers then found that notaries [stopped shards](bugs/notaries-stopped-shards-that-would-have-gone-on.md) which would have gone on without them, and [were void in silence](bugs/notaries-were-void-in-silence.md). My mistake had been to treat the search and the standing aside as rare paths. A drain and a lost site both lead there.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who may be a notary? | Probe the whole site at once. With 800 replicas in a site of eight machines, that is 560,000 calls for each search. | Every node on another machine, 16 in a turn, with one node of each machine before a second of any. |
+| How is a candidate tried? | Note the real promise under the next appointment. The record would then be older than the promises made before the map has that appointment, and a crash in between would prove too little. | A real note under an appointment that no replica has. Release cb4f9845 takes that too. |
+| Who stands aside? | Nobody. A site whose batteries run out one by one would then need an operator. Or the leader decides, but its loop may be the one that waits for a notary. | A replica of which both peers say, each time that it asks, that they can save writes without it. A peer whose own notaries fail never says so. It ends a minute after the last notary's answer. |
+| How does a replica hear that the map was rebuilt? | Ask the map now and then. Each question is a round, and 2,400 replicas would keep it busy. | The layout has a number that each rebuild draws anew, and the server that rebuilds sends that to all storage nodes. |
+
+Standing aside for only a minute has a cost. If a site's last machine outlasts its neighbours by longer, and then a blackout leaves another site dead, its shards wait for an operator, as they would without notaries.
+
+**Two waits remain, both while the map has no quorum.** A replica that restarts needs the map for its epoch. And one that loses all its notaries takes no writes, though it now goes on answering reads.
+No rule can let that one go on. Say that site z is dark, the notaries in y die, and the replicas in x and y save more writes. Later x dies, z and the notaries return, and y's disk has gone back to the moment at which the notaries died. Nothing that runs then differs from a cluster in which y had stopped at that moment, and there the notaries must vouch for it.
+Every pair could dismiss its notaries as soon as it forms, while the map is still there. But a blackout that takes the sites one after another always passes through pairs, and notaries exist for just that case.
+
 ## What a write costs
 
 Nine machines as addresses in three network namespaces, with round trips of 10, 30 and 40 ms, 12 shards and TLS, on six cores of a busy host. All nodes share one virtual disk, whose sync takes 0.8 ms when it is idle. A lone write has 100 series, and so touches every shard. The load is 100,000 live samples a second. Each figure is the median of one run, in ms, and the runs took turns.

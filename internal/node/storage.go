@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -108,7 +109,7 @@ func (s *storageNode) health() (status.State, string) {
 	case s.placer.LacksMap():
 		return status.CatchingUp, awaitsMap
 	default:
-		return status.Ready, replica.Waiting
+		return status.Ready, cmp.Or(replica.Waiting, replica.Unnotarised)
 	}
 }
 

@@ -53,6 +53,22 @@ func TestEachSiteGetsEveryTierAndSparesForItsMachines(t *testing.T) {
 	}
 }
 
+func TestASingleShardGetsASpareInEachSite(t *testing.T) {
+	for machines := 6; machines <= 12; machines++ {
+		planned, err := planWithFlags(t, Fleet{}, machines, "--sites west,east,north --shards 1")
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, replica := range planned.Replicas(0) {
+			if heal.Irreplaceable(planned, []*topology.Node{replica}, slices.DeleteFunc(planned.Spares(), func(n *topology.Node) bool {
+				return n.Host() == replica.Host()
+			})) != nil {
+				t.Errorf("%d machines: site %s has no spare on another machine", machines, replica.Rack)
+			}
+		}
+	}
+}
+
 func TestTheOrderOfNumberedSitesRenamesNoRack(t *testing.T) {
 	planned, err := planWithFlags(t, Fleet{RootHosts: []string{"front0", "front1", "front2"}}, 9, "--sites 3,1,2")
 	if err != nil {

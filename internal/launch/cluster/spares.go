@@ -27,7 +27,7 @@ func (f Fleet) DefaultSpares(spec Spec) int {
 		spares := t.Spares()
 		isAtRisk := func(host string) bool {
 			lost := slices.DeleteFunc(t.StorageOn(host), (*topology.Node).IsSpare)
-			if len(lost) == 0 || len(t.Sites) > 0 && isAloneInRack(t, lost[0]) {
+			if len(lost) == 0 || len(t.Sites) > 0 && f.isAloneInSite(host, t.Sites) {
 				return false
 			}
 			left := slices.DeleteFunc(slices.Clone(spares), func(n *topology.Node) bool {
@@ -42,8 +42,8 @@ func (f Fleet) DefaultSpares(spec Spec) int {
 	return 0
 }
 
-func isAloneInRack(t *topology.Topology, n *topology.Node) bool {
-	return !slices.ContainsFunc(t.Nodes, func(other *topology.Node) bool {
-		return other.Role == topology.Storage && other.Rack == n.Rack && other.Host() != n.Host()
-	})
+// isAloneInSite goes by the fleet's machines, since a small cluster leaves some of them without storage unless it has spares.
+func (f Fleet) isAloneInSite(host string, sites topology.Sites) bool {
+	siteOf := f.racksByHost(sites)
+	return !slices.ContainsFunc(f.Hosts, func(other string) bool { return other != host && siteOf[other] == siteOf[host] })
 }

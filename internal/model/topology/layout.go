@@ -54,6 +54,8 @@ type Layout struct {
 	DailyJobs []daily.Job `json:",omitempty"`
 	// Pending names the query servers among Added that have not started yet, and so get no queries.
 	Pending []string `json:",omitempty"`
+	// Rebuild is drawn anew when a map with notaries is rebuilt, which tells the replicas to appoint theirs again.
+	Rebuild uint64 `json:",omitzero"`
 	// Sites are those that the map has recorded. They hold for a node whose file has none.
 	Sites Sites `json:",omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/logid"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // maxAppointments is what a row keeps: those of three voters and a learner, and of two nodes that may yet return.
@@ -65,7 +66,11 @@ func (r *Row) appoint(req Appointing) {
 }
 
 // ForgetAppointments is for a map that may have lost changes. Its appointments might name notaries that have been replaced.
-func (m *Map) ForgetAppointments() {
+// The replicas hear of that by the layout, which gets rebuild as its Rebuild.
+func (m *Map) ForgetAppointments(rebuild uint64) {
+	if rebuild != m.Layout.Rebuild {
+		m.Relayout(func(l *topology.Layout) { l.Rebuild = rebuild })
+	}
 	for shard, row := range m.Rows {
 		row.Appointments = nil
 		m.Rows[shard] = row

@@ -9,8 +9,8 @@ import (
 const (
 	// count is how many notaries a replica wants. It needs one to answer, so that the other may restart or be slow.
 	count = 2
-	// A replica that looks for notaries tries nodesPerMachine on each of maxMachines.
-	maxMachines, nodesPerMachine = 6, 2
+	// probedAtOnce is how many candidates a replica tries in one turn of a search.
+	probedAtOnce = 16
 )
 
 // IsUsedIn reports whether the replicas of a cluster have notaries. They must be turned on, and each site must have two
@@ -38,31 +38,58 @@ func machinesIn(t *topology.Topology, site string) (machines [][]*topology.Node)
 	return machines
 }
 
-// candidates returns the nodes that could be a replica's notaries, by machine, the best first.
+// otherMachines returns the storage nodes that could be a replica's notaries, by machine, the best first.
 //
-// The machines are those that follow the replica's own in its site, so each machine serves two others. All their replicas
-// prefer the same node there, so that they share its syncs. That is the last node, which is often a spare.
-func candidates(t *topology.Topology, self *topology.Node) [][]*topology.Node {
+// The machines begin with those that follow the replica's own in its site, so each machine usually serves two others. All
+// their replicas prefer the same node there, so that they share its syncs. That is the last node, which is often a spare.
+// The next is the first node, which seldom is one, since spares may all be switched off.
+func otherMachines(t *topology.Topology, self *topology.Node) [][]*topology.Node {
 	machines := machinesIn(t, self.Rack)
 	own := slices.IndexFunc(machines, func(nodes []*topology.Node) bool { return slices.ContainsFunc(nodes, self.Is) })
 	if own < 0 || !IsUsedIn(t) {
 		return nil
 	}
 	others := slices.Concat(machines[own+1:], machines[:own])
-	others = others[:min(len(others), maxMachines)]
 	for i, nodes := range others {
-		slices.Reverse(nodes)
-		others[i] = nodes[:min(len(nodes), nodesPerMachine)]
+		last := len(nodes) - 1
+		others[i] = slices.Concat(nodes[last:], nodes[:last])
 	}
 	return others
 }
 
-// choose returns the best candidates that are usable, each on another machine.
-func choose(machines [][]*topology.Node, isUsable func(*topology.Node) bool) (names []string) {
+// choose returns the best of the nodes that are usable, each on another machine, and at most so many.
+func choose(machines [][]*topology.Node, wanted int, isUsable func(*topology.Node) bool) (names []string) {
 	for _, nodes := range machines {
-		if i := slices.IndexFunc(nodes, isUsable); i >= 0 && len(names) < count {
+		if i := slices.IndexFunc(nodes, isUsable); i >= 0 && len(names) < wanted {
 			names = append(names, nodes[i].Name)
 		}
 	}
 	return names
+}
+
+// A search goes through all the candidates of a site, a few in each turn. A site may have hundreds, and as many replicas
+// that search. The zero search begins with the best.
+type search struct {
+	// tried is how many candidates the turns of this sweep have had.
+	tried int
+	// hasSwept says that every candidate has been tried.
+	hasSwept bool
+}
+
+// nextTurn returns the candidates to try now. It takes one node of each machine before a second of any.
+func (s *search) nextTurn(machines [][]*topology.Node) []*topology.Node {
+	var all []*topology.Node
+	for rank, before := 0, -1; len(all) > before; rank++ {
+		before = len(all)
+		for _, nodes := range machines {
+			if rank < len(nodes) {
+				all = append(all, nodes[rank])
+			}
+		}
+	}
+	first, end := min(s.tried, len(all)), min(s.tried+probedAtOnce, len(all))
+	if s.tried = end; end == len(all) {
+		*s = search{hasSwept: true}
+	}
+	return all[first:end]
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,10 +31,6 @@ const (
 	retryEvery = 250 * time.Millisecond
 	// refreshEvery is how often each notary is sent the promise anyway, so that one on an old or empty disk has it again.
 	refreshEvery = 10 * time.Second
-	// replaceAfter is how long one notary may fail while the other answers. A restart takes less.
-	replaceAfter = 3 * time.Second
-	// noteTimeout is how long a replica waits for a notary or the map, before it starts again and says that it waits.
-	noteTimeout = 10 * time.Second
 )
 
 // ErrSuperseded means that another process of this node has taken over the appointment, or that the map has gone back.
@@ -50,7 +45,7 @@ type Config struct {
 	AskMap  func(context.Context, placer.Request) (placer.Reply, error)
 	Log     *slog.Logger
 	Random  func() uint64
-	// IsSpared reports whether both peers answer, so that the shard can go on without the replica.
+	// IsSpared reports whether both peers say that they can save the shard's writes without the replica.
 	IsSpared func(context.Context) bool
 	// OnAppointed is called when IsAppointed has become true.
 	OnAppointed func()
@@ -68,6 +63,10 @@ type Client struct {
 	workers  sync.WaitGroup
 	// standsAside is set while the replica has no notary, and waits for one because its shard can spare it.
 	standsAside atomic.Bool
+	// isAwaited is set while Note waits.
+	isAwaited atomic.Bool
+	// search belongs to Run.
+	search search
 
 	mu sync.Mutex
 	// panel is nil until the map has answered.
@@ -76,6 +75,8 @@ type Client struct {
 	wasSuperseded bool
 	// wanted covers all that Note has been given. It is zero until the replica has recovered.
 	wanted raft.Promise
+	// answered is when a notary last took a promise of this process.
+	answered time.Time
 	// progress is signalled for Note when the panel changes, or has noted more.
 	progress chan struct{}
 }
@@ -92,7 +93,9 @@ type panel struct {
 	failingSince []time.Time
 	// isInDoubt says that the map may have another appointment, or none.
 	isInDoubt bool
-	dismiss   context.CancelFunc
+	// rebuild is the layout's Rebuild from before the map named the appointment.
+	rebuild uint64
+	dismiss context.CancelFunc
 }
 
 // NewClient returns a Client, which does nothing until Run is called.
@@ -123,29 +126,68 @@ func (c *Client) Names() (names []string) {
 	return names
 }
 
-// StandsAside reports whether Note waits for notaries that are all down, while the shard goes on without the replica.
-func (c *Client) StandsAside() bool { return c.standsAside.Load() }
+// IsStranded reports whether the replica has notaries, and all of them fail. It can then promise nothing more.
+func (c *Client) IsStranded() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.panel.isStranded()
+}
+
+// Waiting says for what Note waits, or returns "" if it does not.
+func (c *Client) Waiting() string {
+	switch {
+	case !c.isAwaited.Load():
+		return ""
+	case c.standsAside.Load():
+		return "no other machine of its site answers as its notary, so for up to a minute it leaves the writes to its peers"
+	default:
+		return "no notary of its own answers, and it takes no writes until one does, or the map has recorded that it goes on without them"
+	}
+}
+
+// Warning says why the notaries could not vouch for the replica if it restarted now, or returns "".
+// It is also empty in a cluster that has not asked for notaries.
+func (c *Client) Warning() string {
+	t := c.cfg.Nodes.Snapshot()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch p := c.panel; {
+	case !t.Notaries:
+		return ""
+	case (p == nil || len(p.Notaries) == 0) && !IsUsedIn(t):
+		return "it has no notaries, since they need storage nodes on two machines in every site"
+	case p == nil: // it waits for the map, and says so
+		return ""
+	case len(p.Notaries) == 0:
+		return "it has no notaries, since no storage node on another machine of its site can take its records"
+	case p.failures(0) > 0:
+		failed := slices.IndexFunc(p.failingSince, func(since time.Time) bool { return !since.IsZero() })
+		return fmt.Sprintf("its notary %s fails, and has yet to be replaced", p.Notaries[failed])
+	case p.mayBeForgotten(t):
+		return "it has no notaries until the map has recorded them again"
+	default:
+		return ""
+	}
+}
 
 // Note returns nil once the replica may act on a promise: a notary has synced it, or the replica has no notaries.
+// It waits for as long as that takes, since a replica that gave up would stop its reads too.
 // Only one goroutine may be in it at a time.
 func (c *Client) Note(ctx context.Context, p raft.Promise) error {
 	if c.want(p) {
 		return ctx.Err()
 	}
-	timeout, isHedged := time.NewTimer(hedgeAfter), false
-	defer timeout.Stop()
+	c.isAwaited.Store(true)
+	defer c.isAwaited.Store(false)
+	hedge := time.NewTimer(hedgeAfter)
+	defer hedge.Stop()
 	for !c.want(p) {
 		select {
 		case <-c.progress:
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-timeout.C:
-			if isHedged && !c.StandsAside() {
-				return errors.New("neither its notaries nor the map answer")
-			}
+		case <-hedge.C:
 			c.hedge()
-			isHedged = true
-			timeout.Reset(noteTimeout)
 		}
 	}
 	return ctx.Err()
@@ -230,73 +272,6 @@ func (c *Client) Hear(row clustermap.Row) {
 	}
 }
 
-// Run keeps the replica supplied with notaries until ctx ends.
-func (c *Client) Run(ctx context.Context) {
-	defer c.workers.Wait()
-	for ctx.Err() == nil {
-		changed, pause := c.cfg.Nodes.Changed(), c.tend(ctx)
-		select {
-		case <-time.After(pause):
-		case <-c.troubled:
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-}
-
-// tend makes the next change of the appointment, if one is due, and returns when to look again.
-func (c *Client) tend(ctx context.Context) time.Duration {
-	t := c.cfg.Nodes.Snapshot()
-	c.mu.Lock()
-	p, hasPromised := c.panel, c.wanted != raft.Promise{}
-	var failing, overdue int
-	if p != nil {
-		failing, overdue = p.failures(0), p.failures(replaceAfter)
-	}
-	isInDoubt := p != nil && (p.isInDoubt || p.ID == 0)
-	c.mu.Unlock()
-
-	// A machine whose neighbours have all failed is likely to lose its power next. If it went on without notaries,
-	// it could prove nothing afterwards. So it rather lets its peers fence it, unless the shard needs it.
-	isAlone := failing > 0 && failing == len(p.Notaries)
-	isAside := isAlone && len(candidates(t, c.cfg.Self)) >= count && c.cfg.IsSpared(ctx)
-	c.standsAside.Store(isAside)
-
-	var names []string
-	switch {
-	case p == nil && !IsUsedIn(t):
-		return time.Hour
-	case p == nil:
-		names = choose(candidates(t, c.cfg.Self), func(*topology.Node) bool { return true })
-	case !hasPromised: // only the present notaries can vouch for the earlier processes
-		return time.Second
-	case isAside:
-		if names = c.findWilling(ctx, t); len(names) == 0 || slices.Equal(names, p.Notaries) {
-			return time.Second
-		}
-	case isAlone: // writes wait, so there is no time to look for others
-	case overdue == 0 && len(p.Notaries) == count && !isInDoubt:
-		if failing > 0 {
-			return retryEvery
-		}
-		return refreshEvery
-	default:
-		names = c.findWilling(ctx, t)
-		if len(names) == 0 && failing > 0 { // the other notary has just failed too, which its sender is about to find
-			c.hedge()
-			return retryEvery
-		}
-		if slices.Equal(names, p.Notaries) && !isInDoubt {
-			return refreshEvery
-		}
-	}
-	if err := c.appoint(ctx, p, names); err != nil {
-		timing.Sleep(ctx, retryEvery)
-		return 0
-	}
-	return time.Second
-}
-
 // failures counts the notaries whose calls have failed for at least so long.
 func (p *panel) failures(d time.Duration) (n int) {
 	for _, since := range p.failingSince {
@@ -307,65 +282,14 @@ func (p *panel) failures(d time.Duration) (n int) {
 	return n
 }
 
-// findWilling returns the best candidates whose disks work now.
-func (c *Client) findWilling(ctx context.Context, t *topology.Topology) []string {
-	machines := candidates(t, c.cfg.Self)
-	var (
-		calls   sync.WaitGroup
-		willing sync.Map
-	)
-	for _, node := range slices.Concat(machines...) {
-		calls.Go(func() {
-			if _, err := c.call(ctx, node.Name, probeCall, request{}); err == nil {
-				willing.Store(node, true)
-			}
-		})
-	}
-	calls.Wait()
-	return choose(machines, func(n *topology.Node) bool { _, ok := willing.Load(n); return ok })
+// isStranded reports whether a panel, which may be nil, has notaries and all of them fail.
+func (p *panel) isStranded() bool {
+	return p != nil && len(p.Notaries) > 0 && p.failures(0) == len(p.Notaries)
 }
 
-// appoint asks the map to put some notaries in the place of a panel. Without a panel it claims the appointment that
-// the map has, and the names count only if there is none.
-func (c *Client) appoint(ctx context.Context, old *panel, names []string) error {
-	if c.process == 0 {
-		c.process = max(c.cfg.Random(), 1)
-	}
-	self := c.cfg.Self
-	change := clustermap.Appointing{Node: raft.NodeID(self.ID()), Process: c.process, ID: max(c.cfg.Random(), 1), Notaries: names}
-	if change.Claims = old == nil; old != nil && !slices.Equal(names, old.Notaries) {
-		change.Replaces = old.ID
-	}
-	reply, err := c.cfg.AskMap(ctx, placer.Request{Shard: self.Shard, Appoints: &change, InCrowd: old == nil})
-	if err != nil {
-		c.Hear(clustermap.Row{}) // the change may yet take effect
-		return err
-	}
-	// A placer of release 94bc2de8 drops all appointments. No notary can then vouch for the replica, so it needs none.
-	next := reply.Row.AppointmentOf(change.Node)
-	if next.ID != 0 && next.Process != c.process {
-		c.cfg.OnSuperseded()
-		c.process = 0
-		c.seat(nil)
-		return ErrSuperseded
-	}
-	c.seat(c.newPanel(ctx, next))
-	if old == nil {
-		c.cfg.OnAppointed()
-	} else if old.ID != next.ID {
-		c.cfg.Log.Info("the replica has other notaries", "notaries", next.Notaries, "before", old.Notaries)
-		c.retire(ctx, old)
-	}
-	return nil
-}
-
-// retire seals the records of a former appointment for good, in case the map ever goes back to it.
-func (c *Client) retire(ctx context.Context, old *panel) {
-	for _, name := range old.Notaries {
-		c.workers.Go(func() {
-			_, _ = c.call(ctx, name, sealCall, request{Appointment: old.ID, Epoch: math.MaxUint64}) // either of them suffices
-		})
-	}
+// mayBeForgotten reports whether the map may lack the appointment of a panel, which may be nil.
+func (p *panel) mayBeForgotten(t *topology.Topology) bool {
+	return p != nil && (p.isInDoubt || p.ID == 0 || p.rebuild != t.Layout().Rebuild)
 }
 
 func (c *Client) seat(next *panel) {
@@ -380,8 +304,8 @@ func (c *Client) seat(next *panel) {
 	flow.Signal(c.progress)
 }
 
-func (c *Client) newPanel(ctx context.Context, a clustermap.Appointment) *panel {
-	p := &panel{Appointment: a, failingSince: make([]time.Time, len(a.Notaries))}
+func (c *Client) newPanel(ctx context.Context, a clustermap.Appointment, rebuild uint64) *panel {
+	p := &panel{Appointment: a, rebuild: rebuild, failingSince: make([]time.Time, len(a.Notaries))}
 	ctx, p.dismiss = context.WithCancel(ctx)
 	for range a.Notaries {
 		p.due = append(p.due, make(chan struct{}, 1))
@@ -426,7 +350,7 @@ func (c *Client) sendOnce(ctx context.Context, p *panel, i int) (ok bool) {
 		if !p.noted.Covers(promise) {
 			p.quicker = i
 		}
-		p.noted, p.failingSince[i] = p.noted.With(promise), time.Time{}
+		p.noted, p.failingSince[i], c.answered = p.noted.With(promise), time.Time{}, time.Now()
 		flow.Signal(c.progress)
 	case p.failingSince[i].IsZero():
 		p.failingSince[i] = began

@@ -17,6 +17,10 @@
 //   - Each process takes a new epoch from the map, and reading a notary seals it against earlier epochs. So a former
 //     process that is still running can promise nothing after the reading.
 //
+// Notaries must not cost a shard its writes. A replica replaces one that fails by any storage node on another machine of
+// its site, and goes on without any if it finds none. It first stands aside for a minute, but only while both peers say
+// that they can save writes without it. A peer whose own notaries fail never says so, so at most one replica stands aside.
+//
 // A shard assumes one bad disk at a time among its replicas and their notaries. If the bad disk is a notary's, the
 // replica's own is good, and a promise that is too low does no harm. If it is the replica's, the promise shows what
 // the replica lacks.

@@ -35,7 +35,7 @@ const (
 const (
 	noteCall  = "notary.note"  // returns nothing
 	sealCall  = "notary.seal"  // returns the request that would have made the record
-	probeCall = "notary.probe" // returns nothing, once the disk has synced
+	probeCall = "notary.probe" // returns nothing; only release cb4f9845 calls it
 )
 
 // A request is five little-endian numbers of 8 bytes.

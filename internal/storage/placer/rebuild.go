@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
 )
@@ -63,11 +64,15 @@ func (p *Placer) Rebuild(ctx context.Context, keep string, reports func() ([]Req
 	if err != nil {
 		return "", err
 	}
+	var rebuild uint64
+	if p.Topology.Snapshot().Notaries {
+		rebuild = max(p.cfg.Random(), 1)
+	}
 	gathering.Wait()
 	p.seizeTurn(err)
 	defer func() { <-p.turn }()
 	o, err := p.changeInTurn(ctx, force, func(m *clustermap.Map) {
-		m.ForgetAppointments()
+		m.ForgetAppointments(rebuild)
 		if force.Keep != nil { // the reports may be from the replicas of the other line
 			m.PreferMarks()
 			return
@@ -80,6 +85,11 @@ func (p *Placer) Rebuild(ctx context.Context, keep string, reports func() ([]Req
 		return "", fmt.Errorf("rebuilding the map: %w", err)
 	}
 	p.Remember(o.placers)
+	if rebuild != 0 { // the patrol would take minutes to tell a large cluster
+		go func() {
+			p.inform(p.ctx, p.canvass(p.ctx, namesOf(p.Topology.Snapshot(), topology.Storage), nil), o.placers)
+		}()
+	}
 	p.cfg.Log.Warn("an operator has rebuilt the map", "placers", o.placers)
 	return waited, nil
 }

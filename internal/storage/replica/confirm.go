@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"encoding/json"
-	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -23,6 +22,8 @@ type fenceReply struct {
 	// Fenced says that the caller was fenced until Commit, or still is.
 	Fenced bool
 	Commit raft.Position
+	// Spares says that the replica can save writes with the third one, if the caller stands aside.
+	Spares bool `json:",omitzero"`
 }
 
 func (s *session) answerFenced(_ context.Context, from int, _ []byte) ([]byte, error) {
@@ -31,7 +32,7 @@ func (s *session) answerFenced(_ context.Context, from int, _ []byte) ([]byte, e
 		return nil, s.notReady()
 	}
 	f := v.Roster
-	reply := fenceReply{f.Index > 0 && f.Seat == from, v.Commit}
+	reply := fenceReply{f.Index > 0 && f.Seat == from, v.Commit, s.canSpare(v, from)}
 	if f.Full {
 		reply.Commit.Index = f.Index
 	}
@@ -57,11 +58,26 @@ func (r *Replica) Confirm(ctx context.Context) {
 	}
 }
 
-// hearsBothPeers reports whether both have recovered and answer now. It does not need the loop.
-func (r *Replica) hearsBothPeers(ctx context.Context) bool {
+// canSpare reports whether the replica can do its part for writes that go on without a peer.
+func (s *session) canSpare(v *view, peer int) bool {
+	if peer == s.self || v.excluded != raft.None && v.excluded != peer {
+		return false
+	}
+	return s.isCurrent() && !s.isFull() && !s.notaries.IsStranded() && v.away[raft.Third(s.self, peer)] == nil
+}
+
+// isSpared reports whether both peers say now that they can save writes without this replica. It does not need the loop.
+func (r *Replica) isSpared(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
-	return len(slices.Collect(r.AskPeers(ctx, fencedCall, nil))) == raft.Size-1
+	sparing := 0
+	for answer := range r.AskPeers(ctx, fencedCall, nil) {
+		var reply fenceReply
+		if json.Unmarshal(answer, &reply) == nil && reply.Spares {
+			sparing++
+		}
+	}
+	return sparing == raft.Size-1
 }
 
 // hasMissedFence reports whether a peer has told of a fence which the log has not reached.

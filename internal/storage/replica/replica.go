@@ -165,7 +165,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.links = newLinkWatch(cfg)
 	r.notaries = notary.NewClient(notary.Config{
 		Nodes: cfg.Nodes, Self: cfg.Self, Network: cfg.Network, AskMap: cfg.Placers.Do, Log: cfg.Log, Random: cfg.random,
-		IsSpared:     r.hearsBothPeers,
+		IsSpared:     r.isSpared,
 		OnAppointed:  func() { r.session.Load().Wake() },
 		OnSuperseded: func() { r.session.Load().End(notary.ErrSuperseded) },
 	})

@@ -26,6 +26,8 @@ type Status struct {
 	// Waiting says what keeps it from either, or how far its catch-up is. It names no series,
 	// since anybody can read it at /-/ready, and queries quote it in their errors.
 	Waiting string `json:"waiting,omitempty"`
+	// Unnotarised says why its notaries could not vouch for it after a restart, in a cluster that has asked for notaries.
+	Unnotarised string `json:"unnotarised,omitempty"`
 	// Blocked says that the wait ends only when a peer returns, or by an override.
 	Blocked bool `json:"blocked,omitempty"`
 	// Halted says that it takes no part, because it contradicts a peer, or another process has its name.
@@ -75,8 +77,8 @@ func (r *Replica) Status() Status {
 	status := Status{
 		Ready: r.Ready(), Waiting: s.waiting(), Blocked: isBlocked && s.Ctx.Err() == nil, Halted: s.isHalted(),
 		Leader: r.name(v, v.leader), Term: v.Term, Applied: source.Applied(), Fenced: r.name(v, v.Vouches),
-		Version: v.Version,
-		Series:  stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
+		Version: v.Version, Unnotarised: r.notaries.Warning(),
+		Series: stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
 		Checked: r.checked.Load(), DamagedFiles: stats.DamagedFiles,
 		Unmendable: s.mender.Unmendable(), Differences: s.comparer.Differences(),
 	}
@@ -108,8 +110,8 @@ func (s *session) waiting() string {
 		return s.Ended().Error()
 	case h != nil:
 		return h.Explain()
-	case s.IsStalled() && s.notaries.StandsAside():
-		return "no other machine of its site answers as its notary, so it leaves the writes to its peers"
+	case s.IsStalled() && s.notaries.Waiting() != "":
+		return s.notaries.Waiting()
 	case s.IsStalled():
 		return "a write to its disk has not finished"
 	case refill != nil && refill.Size == 0:
@@ -295,7 +297,7 @@ func (r *Replica) DiskFailure() error {
 		return *err
 	}
 	s := r.session.Load()
-	if s.IsStalled() && !s.notaries.StandsAside() || s.stuckReads.Load() > 0 {
+	if s.IsStalled() && s.notaries.Waiting() == "" || s.stuckReads.Load() > 0 {
 		return errors.New("a read or a write has not finished")
 	}
 	// The applier also fails for what peers or the archive do, and keeps a refill's failure throughout the next.
