@@ -22,7 +22,7 @@ The list is now of what does *not* matter (`mapping/unsaved.go`). Each cell of a
 
 None of the 1,292 recorded tables gives other samples, or is refused as a first file. A feed's second file needs a flag if it has an unusual name for the time, an empty column with an unknown name, a unit that its column's name lacks, or columns like `kWh_1` with no label that says `kwh`.
 
-`--label __name__=power` on a lone column `kw` is a statement, and the last release's help shows it, so a nightly job with it must keep working. By the argument above, the same flag on `kvar` is then believed too. That holds only for new samples: before `--replace` overwrites a value, the column must be named. An empty column beside two or more columns of meters, as in `time,Oslo,Bergen,Bodø`, is taken for a silent meter.
+`--label __name__=power` on a lone column `kw` was at first believed for new samples, so that a nightly job with it would keep working. By the argument above, the same flag on `kvar` was then believed too, and [the two merged](bugs/kw-and-kvar-merged-under-one-name.md). Now a feed's second file asks, unless the name has the column's word, as `power_kw` has, or a flag names the column. A table of units for each quantity was considered, and fails on `kw` followed by `mw`. A record on the client's disk would be missing in every container. An empty column beside two or more columns of meters, as in `time,Oslo,Bergen,Bodø`, is taken for a silent meter.
 
 The first list had `p` and `q` as plain words for periods and quarters, and ignored signs. The tester pointed out that on a grid those are active and reactive power, and that `kWh+` is not `kWh-`. Both now count.
 
@@ -32,7 +32,7 @@ A first draft asked about empty columns in Parquet too. A test with an all-null 
 
 Release 94bc2de8 wrote hourly sums in the same bytes as a raw export of a meter that had reported those values on the hour. So no rule can tell them apart by the file. But sums do harm only beside the samples that they came from, and those are in the cluster.
 
-The first idea was to refuse an unmarked export if the cluster has other samples of its series in its range. That would stop raw exports that fill gaps, and miss a lone sum, whose range is one instant. What was built (`importer/unmarked.go`) uses that computed values lie on steps. It finds the coarsest grid of all the export's times, and refuses if a series has a saved sample off that grid, within a step of the series' range, unless the cluster has all of the series' values already. Raw samples with uneven milliseconds need no query at all, and an empty target needs one listing.
+The first idea was to refuse an unmarked export if the cluster has other samples of its series in its range. That would stop raw exports that fill gaps, and miss a lone sum, whose range is one instant. What was built (`importer/stepcheck.go`) uses that computed values lie on steps. It finds the coarsest grid of all the export's times, and refuses if a series has a saved sample off that grid, within a step of the series' range, unless the cluster has all of the series' values already. Raw samples with uneven milliseconds need no query at all, and an empty target needs one listing.
 
 I had thought an export harmless if all the saved samples lie on its steps, since other values would conflict. The tester showed that it is not: `--step 1m --lookback 16m` over readings on the quarter hour turned 96 samples into 1,440. Steps of a second or less were not checked at all. Nor was Parquet, the default format, which without its manifest comes in only by `--unchecked` or as a lone part.
 
@@ -42,8 +42,9 @@ I had thought an export harmless if all the saved samples lie on its steps, sinc
 | Refuse any unmarked export that adds to a saved series | A pipe that was interrupted could not simply be run again. |
 | Refuse if one series only repeats its saved samples | Any idle meter would stop a raw export that fills a gap. |
 | Refuse if all that the export adds are such repeats | Built, and broken by the tester within minutes. One reading deleted since the export let all of it in, and the second day of a steady breaker was refused. |
-| **Refuse if most intervals between saved samples are filled with repeats** | Built. A step without `--agg` is by definition the sample before it, so fine steps fill nearly every interval. A raw export fills few, and a later day none. |
+| Refuse if most intervals between saved samples are filled with repeats | Built second, and blind to steps that fill only a few gaps. A step without `--agg` is by definition the sample before it, so fine steps fill nearly every interval. A raw export fills few, and a later day none. |
+| **Refuse if at least half of the stretches that it adds only repeat the value before** | Built. Steps repeat in every gap, however few there are, and raw samples only for an idle meter. An export that shares no time with the cluster, such as the next day, passes. |
 
-The price is a second reading of an export without a manifest, if the cluster has samples in its range. A raw export needs `--as-raw` if it is steady and finer than the saved samples, or has a single time within a day of other saved samples.
+The price is a second reading of an export without a manifest, if the cluster has samples in its range. A raw export needs `--as-raw` if it overlaps the saved samples and adds mostly steady stretches, if it has a single time within a day of other saved samples, or if the token cannot read. In the first two cases, some query gives the very same bytes.
 
-This is still an inference, and it leaves [a known issue](bugs/sums-without-a-manifest-pass-for-raw-samples.md): steps that are as long as the readings' interval fill their gaps with repeats, just as a raw export of a steady series would. Steps whose samples the cluster lacks pass too. `--unchecked` on formats other than Parquet, and a token that may not read, skip the checks. Only the first option ends all that, and it needs a new version of the `ndjson` format.
+The comparison covers every input that spells out its series, also a table with a column `labels`, and also with `--unchecked`. The exception is JSON lines of one sample each and no trailer: the manual settles a contested sample that way, and the first version of the check refused it. It is still an inference from the cluster: steps pass if the cluster has no sample in their range, even if they repeat its last one before that, as the next day of a steady series does. So does a table from which somebody has removed the column `labels`, since nothing then tells it from a feed's. Only the first option ends the former, and it needs a new version of the `ndjson` format.

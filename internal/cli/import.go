@@ -66,6 +66,7 @@ export, or all its samples had expired.`,
 		"replace saved values at the same series and times; needs the admin token, or a named one that can correct")
 	flags.BoolVar(&config.NewSeries, "new-series", false,
 		"a table's series are meant, even if --replace finds nothing to replace in them")
+	flags.BoolVar(&config.AllowShift, "allow-shift", false, "--replace is meant, even if the cluster has the same values some hours earlier or later")
 	flags.BoolVar(&config.Respell, "respell", false, "save a header like Meter as meter even if the cluster has it as Meter")
 	flags.BoolVar(&config.AsRaw, "as-raw", false, "take as raw samples an export of steps, aggregates or a query, or a CSV export without its manifest")
 	flags.IntVar(&config.Requests, "parallel", 16, "`number` of requests under way at once")

@@ -21,6 +21,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/dev/long"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/importer"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -139,6 +140,8 @@ func (c *emptyCluster) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case r.URL.Path == fetch.SeriesPath:
 		fmt.Fprint(w, `{"status":"success","data":[]}`)
+	case r.URL.Path == result.ShardsPath:
+		_ = json.NewEncoder(w).Encode(result.View{})
 	case r.URL.Path == "/api/v1/export":
 		expired := fault.New(fault.BadRequest, "everything has expired")
 		expired.EarliestStart = new(series.MaxTime)

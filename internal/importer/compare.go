@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,8 +16,8 @@ import (
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
-// These bound what one query compares. The bytes keep its selectors within a server's limit.
-const batchSeries, batchSamples, batchBytes = 1 << 14, 1 << 20, 128 << 10
+// These bound what one query compares.
+const batchSeries, batchSamples = 1 << 14, 1 << 20
 
 const newSeriesFlag = "--new-series"
 
@@ -25,6 +26,7 @@ const newSeriesFlag = "--new-series"
 //
 //   - the cluster has another value for a sample, and Replace is not set;
 //   - Replace is set, and a series has no saved sample at any of its times, as when a correction spells a label otherwise;
+//   - Replace is set, and a table has the saved values at other times, as when a correction has the wrong zone;
 //   - a table's series lack its title or some of its header, and its samples would join a series that the cluster already has.
 type comparison struct {
 	*importJob
@@ -32,6 +34,7 @@ type comparison struct {
 	batch     []*comparedSeries
 	samples   int
 	selection selection
+	shifts    shiftCheck
 	// unmatched has the first of the series in which Replace finds nothing to replace, and unmatchedCount counts them all.
 	unmatched      []string
 	unmatchedCount int
@@ -39,12 +42,15 @@ type comparison struct {
 
 // A comparedSeries is a series of the input, and what the cluster has at its times.
 type comparedSeries struct {
-	key   series.Key
-	table *origin
+	// key is the one in the cluster, and inputKey lacks what a proxy adds.
+	key, inputKey series.Key
+	table         *origin
 	// samples are those in the present batch. A long series goes on in the next.
 	samples chunk.Samples
 	// total counts the samples so far, and found those of them at whose times the cluster has one.
 	total, found int
+	// replacesSome says that one of the present batch would replace another value.
+	replacesSome bool
 }
 
 // checkAgainstCluster fails if the cluster would refuse some of the tables' samples, or might count them twice.
@@ -52,7 +58,7 @@ func (j *importJob) checkAgainstCluster(ctx context.Context) error {
 	if j.tables.count == 0 {
 		return nil
 	}
-	if err := j.checkSpellings(ctx); err != nil || j.Replace && j.NewSeries && j.barredTable() == nil {
+	if err := j.checkSpellings(ctx); err != nil || j.Replace && j.NewSeries && j.AllowShift && j.barredTable() == nil {
 		return err
 	}
 	c := &comparison{importJob: j}
@@ -66,24 +72,22 @@ func (j *importJob) checkAgainstCluster(ctx context.Context) error {
 		return j.checkUnseen("the token may not read")
 	case isUnreadable(err) && j.Replace:
 		return j.checkUnseen(fmt.Sprintf("a sample cannot be read (%v)", err))
-	case err == nil && c.unmatchedCount > 0:
-		return c.askAboutUnmatched()
+	case err != nil:
+		return err
+	case c.unmatchedCount > 0:
+		return cmp.Or(c.shifts.err(), c.askAboutUnmatched())
 	}
-	return err
+	return c.shifts.err()
 }
 
 // barredTable returns the first table that must not change a saved series, or nil.
 func (j *importJob) barredTable() *origin {
 	for i := range j.origins {
-		if j.mayNotChange(&j.origins[i]) {
+		if j.origins[i].barsJoining() {
 			return &j.origins[i]
 		}
 	}
 	return nil
-}
-
-func (j *importJob) mayNotChange(table *origin) bool {
-	return table.barsJoining() || table != nil && j.Replace && table.lostName.BarsReplacing
 }
 
 // isUnreadable reports whether a read has failed at a sample that no retry would get.
@@ -107,16 +111,20 @@ func (j *importJob) checkUnseen(cause string) error {
 }
 
 func (c *comparison) add(ctx context.Context, key series.Key, samples chunk.Samples) error {
-	if len(c.batch) == 0 || !bytes.Equal(key, c.batch[len(c.batch)-1].key) {
-		c.batch = append(c.batch, &comparedSeries{key: bytes.Clone(key)})
+	if len(c.batch) == 0 || !bytes.Equal(key, c.batch[len(c.batch)-1].inputKey) {
+		savedKey, err := c.view.savedKey(key)
+		if err != nil {
+			return err
+		}
+		c.batch = append(c.batch, &comparedSeries{key: savedKey, inputKey: bytes.Clone(key)})
 	}
 	s := c.batch[len(c.batch)-1]
 	if s.samples.Len() == 0 {
-		c.selection.add(key)
+		c.selection.add(s.key)
 	}
 	s.samples.Times, s.samples.Values = append(s.samples.Times, samples.Times...), append(s.samples.Values, samples.Values...)
 	s.table, s.total = c.resolver.table, s.total+samples.Len()
-	if c.samples += samples.Len(); c.samples < batchSamples && len(c.batch) < batchSeries && c.selection.bytes < batchBytes {
+	if c.samples += samples.Len(); c.samples < batchSamples && len(c.batch) < batchSeries && !c.view.fillsQuery(c.selection.size) {
 		return nil
 	}
 	return c.compare(ctx, false)
@@ -127,10 +135,14 @@ func (c *comparison) compare(ctx context.Context, hasEnded bool) error {
 	if err := c.compareSamples(ctx); err != nil {
 		return err
 	}
+	if err := c.lookForShifts(ctx); err != nil {
+		return err
+	}
 	whole := c.batch
 	if c.batch, c.samples, c.selection = nil, 0, (selection{}); !hasEnded {
 		last := whole[len(whole)-1]
-		whole, c.batch, last.samples = whole[:len(whole)-1], []*comparedSeries{last}, chunk.Samples{}
+		whole, c.batch = whole[:len(whole)-1], []*comparedSeries{last}
+		last.samples, last.replacesSome = chunk.Samples{}, false
 	}
 	for _, s := range whole {
 		if c.Replace && !c.NewSeries && s.table != nil && s.found == 0 {
@@ -173,11 +185,13 @@ func (c *comparison) match(s *comparedSeries, saved chunk.Samples) error {
 		s.found++
 		switch {
 		case series.Bits(saved.Values[i]) == series.Bits(s.samples.Values[at]):
-		case c.mayNotChange(s.table):
+		case s.table.barsJoining():
 			return c.askAboutSaved(s)
 		case !c.Replace:
 			return fmt.Errorf("%v has %v at %s, but another value is already saved, %v; check --tz and the other flags. "+
 				"Where the cluster has another value, --replace overwrites it", s.key, s.samples.Values[at], result.FormatTime(t), saved.Values[i])
+		default:
+			s.replacesSome = true
 		}
 	}
 	return nil

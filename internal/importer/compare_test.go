@@ -9,14 +9,18 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 // failingReads returns a cluster that fails its reads with each error in turn.
 func failingReads(t *testing.T, patience time.Duration, failures ...*fault.Error) *fetch.Client {
 	var reads atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Content-Type", "application/json"); r.URL.Path == result.ShardsPath { // which reads no shard
+			_ = json.NewEncoder(w).Encode(result.View{})
+			return
+		}
 		w.WriteHeader(http.StatusServiceUnavailable)
 		_ = json.NewEncoder(w).Encode(map[string]any{"error": failures[min(int(reads.Add(1)), len(failures))-1]})
 	}))

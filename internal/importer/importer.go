@@ -46,6 +46,8 @@ type Config struct {
 	Replace bool
 	// NewSeries says that the tables' series are meant, even if Replace finds nothing to replace in them.
 	NewSeries bool
+	// AllowShift lets Replace go on although a table's values look like saved ones that have moved in time.
+	AllowShift bool
 	// Respell saves the tables' names in their letter case even if the cluster has them in another.
 	Respell bool
 	// AsRaw lets an export of steps, aggregates or a query, or one that may be such, go in under its own labels.
@@ -77,7 +79,10 @@ type importJob struct {
 	inputs  []*input
 	backups []*backup
 	// unmarked are the exports that only the cluster can tell from raw samples.
-	unmarked []unmarkedExport
+	// unmarkedInSpool has the names of such files among those that are spooled.
+	unmarked        []*unmarkedExport
+	unmarkedInSpool map[string]bool
+	view            clusterView
 	// parts are the exports that hold a range of keys. They have only their names and manifests.
 	parts []files.Verified
 	// afterExport, if set, is called when an export that is not in the spool has been delivered.
@@ -129,10 +134,14 @@ func (j *importJob) check(ctx context.Context) error {
 	if err != nil || j.Cluster == nil {
 		return err
 	}
-	for _, export := range j.unmarked {
-		if err := j.checkUnmarked(ctx, export); err != nil {
-			return err
-		}
+	if j.tables.count+len(j.unmarked)+len(j.unmarkedInSpool) == 0 {
+		return nil
+	}
+	if err := j.learnView(ctx); err != nil {
+		return err
+	}
+	if err := j.checkUnmarked(ctx); err != nil {
+		return err
 	}
 	return j.checkAgainstCluster(ctx)
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 	"kestrelgrid.example/sluice/internal/transfer/upload"
@@ -57,7 +58,7 @@ func run(t *testing.T, text string, pipe bool, answer func(n int64, w http.Respo
 // writeOnly refuses all else, as a server does to a sender's token.
 func writeOnly(write http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/api/v1/export" || r.URL.Path == fetch.SeriesPath {
+		if r.URL.Path == "/api/v1/export" || r.URL.Path == fetch.SeriesPath || r.URL.Path == result.ShardsPath {
 			http.Error(w, "the token may not read", http.StatusUnauthorized)
 		} else {
 			write(w, r)

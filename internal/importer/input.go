@@ -143,9 +143,8 @@ func (j *importJob) inspectExport(ctx context.Context, in *input) (err error) {
 	case labels.mayJoin || j.Mapping.PicksDuplicates():
 		in.spool = j.spoolExport
 	}
-	if manifest == nil && in.computed == "" && labels.keepsSome && !j.AsRaw && !j.Unchecked && steps.mayBeSteps() {
-		read := func(visit files.Visitor) error { return j.readExport(ctx, in, visit) }
-		j.unmarked = append(j.unmarked, unmarkedExport{in.Name, steps, read})
+	if j.isUnmarked(in, labels.keepsSome) && steps.mayBeSteps() {
+		j.unmarked = append(j.unmarked, &unmarkedExport{name: in.Name, grid: steps, input: in})
 	}
 	if j.Unchecked || in.isPipe { // its manifest may no longer describe it, and a restore opens its backups again
 		return nil
@@ -186,7 +185,14 @@ func (j *importJob) spoolJSONLines(ctx context.Context, in *input) error {
 	lines := r.JSONLines()
 	lines.Foreign = true
 	labels := relabeler{labels: j.Mapping.Labels}
-	err = r.Visit(ctx, labels.before(j.spooler(origin{name: r.Name, isText: true}, lines.Line)))
+	spool, hasRuns := j.spooler(origin{name: r.Name, isText: true}, lines.Line), false
+	err = r.Visit(ctx, labels.before(func(key series.Key, samples chunk.Samples) error {
+		hasRuns = hasRuns || samples.Len() > 1
+		return spool(key, samples)
+	}))
 	j.report.Absent += lines.Absent
+	if hasRuns || lines.HasTrailer() { // or it lists single readings, as one does by hand to settle a contested sample
+		j.noteSpooledExport(in, r.Name, labels.keepsSome)
+	}
 	return cmp.Or(err, j.checkComputed(r.Name, r.Computed(), labels.keepsSome))
 }

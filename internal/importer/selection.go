@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -14,8 +15,8 @@ import (
 type selection struct {
 	// values has, by a set of names, the values of each of those labels.
 	values map[string]map[string]map[string]bool
-	// bytes is about the length of the selectors.
-	bytes int
+	// size is about that of the selectors.
+	size selector.Size
 }
 
 func (s *selection) add(key series.Key) {
@@ -25,19 +26,20 @@ func (s *selection) add(key series.Key) {
 	}
 	labels := s.values[string(names)]
 	if labels == nil {
-		const selectorBytes = 256 // so that the number of selectors is bounded too
 		if s.values == nil {
 			s.values = make(map[string]map[string]map[string]bool)
 		}
 		labels = make(map[string]map[string]bool)
-		s.values[string(names)], s.bytes = labels, s.bytes+len(names)+selectorBytes
+		s.values[string(names)] = labels
+		s.size.Selectors, s.size.Bytes = s.size.Selectors+1, s.size.Bytes+len(names)
 	}
 	for name, value := range key.All() {
 		if labels[string(name)] == nil {
 			labels[string(name)] = make(map[string]bool)
+			s.size.Matchers++
 		}
 		if values := labels[string(name)]; !values[string(value)] {
-			values[string(value)], s.bytes = true, s.bytes+len(strconv.Quote(regexp.QuoteMeta(string(value))))
+			values[string(value)], s.size.Bytes = true, s.size.Bytes+len(strconv.Quote(regexp.QuoteMeta(string(value))))
 		}
 	}
 }

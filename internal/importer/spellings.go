@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/importer/mapping"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
@@ -23,7 +24,10 @@ func (j *importJob) checkSpellings(ctx context.Context) error {
 	spellings := slices.SortedFunc(maps.Keys(j.tables.spellings), func(a, b mapping.Spelling) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Label, b.Label))
 	})
-	const perQuery = 256
+	perQuery := 256
+	for perQuery > 1 && j.view.fillsQuery(selector.Size{Selectors: perQuery, Matchers: perQuery, Bytes: 64 * perQuery}) {
+		perQuery /= 2
+	}
 	for some := range slices.Chunk(spellings, perQuery) {
 		err := j.lookForSpellings(ctx, some)
 		if !fault.Is(err, fault.Unauthorized) && !isUnreadable(err) {

@@ -44,10 +44,7 @@ func (j *importJob) spoolTable(ctx context.Context, in *input) error {
 	case err != nil:
 		return fmt.Errorf("%s: %w", r.Name, err)
 	}
-	if err := j.checkTable(in, r, keepsSomeSeries); err != nil || !keepsSomeSeries {
-		return err
-	}
-	return j.noteUnmarkedPart(ctx, in, r)
+	return j.checkTable(in, r, keepsSomeSeries)
 }
 
 // spoolRows also reports whether some series has got no label that it lacked.
@@ -61,6 +58,9 @@ func (j *importJob) spoolRows(ctx context.Context, in *input, r *files.Reader) (
 		return false, err
 	}
 	err = j.spoolSamples(ctx, in, r, rows)
+	if rows.Facts().ListsLabels { // as an export does, whichever program has saved it since
+		j.noteSpooledExport(in, r.Name, rows.KeepsSomeSeries())
+	}
 	return rows.KeepsSomeSeries(), err
 }
 

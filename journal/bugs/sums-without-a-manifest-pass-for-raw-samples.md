@@ -1,6 +1,6 @@
 # Sums without a manifest pass for raw samples
 
-**Class:** wrong answer. **State:** open for earlier releases' steps that only fill gaps, and otherwise fixed.
+**Class:** wrong answer. **State:** open for unmarked steps that share no time with any saved sample, and otherwise fixed.
 
 **Found by** an independent tester (a model). 94bc2de8 has it too.
 
@@ -12,4 +12,6 @@
 
 Two more faults were nearby. With `--unchecked`, a `--label` that the series already had passed for one of their own. And `sluice verify` printed another trailer for a `native` or `arrow` pipe than the export had.
 
-**Test.** `TestComputedValuesWithoutAManifestStayOutToo` in `internal/dev/e2e/planners`, and `TestAPartInABucketSaysThatItsValuesAreComputed` in `internal/dev/e2e/bucket`. `TestComputedValuesOfTheLastReleaseStayOutToo`, `TestFineStepsOfTheLastReleaseStayOutToo` and `TestParquetOfTheLastReleaseNeedsNoManifestToStayOut`, beside the first, run the last release. `TestASteadySeriesIsCopiedPieceByPieceWithoutAFlag` guards raw exports. `TestStepsOfTheLastReleaseFillNoGap` is expected to fail.
+That first fix left four ways open, which two more testers (models) found in cb4f9845. Steps as long as the readings' interval filled their gaps. `--unchecked` skipped the comparison, and so did a token that may not read. And a CSV or Parquet export that a spreadsheet or DuckDB had saved again was an ordinary table: a day's 30 kWh became 60. Now every input that spells out its series and has no manifest or mark is compared, in any order of rows, and a comparison that cannot be made refuses.
+
+**Test.** `TestComputedValuesWithoutAManifestStayOutToo` in `internal/dev/e2e/planners`, and `TestAPartInABucketSaysThatItsValuesAreComputed` in `internal/dev/e2e/bucket`. `TestComputedValuesOfTheLastReleaseStayOutToo`, `TestFineStepsOfTheLastReleaseStayOutToo` and `TestParquetOfTheLastReleaseNeedsNoManifestToStayOut`, beside the first, run the last release. `TestASteadySeriesIsCopiedPieceByPieceWithoutAFlag` guards raw exports. The later ways have `TestStepsOfTheLastReleaseFillNoGap` and `TestComputedValuesStayOutAfterAnotherProgramHasSavedThem` there, and `TestATokenThatCannotReadLetsNoUnmarkedExportPass` in `internal/dev/e2e/teams`. `TestStepsOfTheLastReleaseThatOnlyLookBackStayOut` is expected to fail: its steps have the same bytes as the next piece of a steady series.

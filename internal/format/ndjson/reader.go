@@ -86,6 +86,9 @@ func (r *Reader) Line() int64 { return int64(r.number) }
 // Computed returns the first word of result.Computed that a line so far has had.
 func (r *Reader) Computed() string { return r.computed }
 
+// HasTrailer is false if Next has returned io.EOF without one, as Foreign allows.
+func (r *Reader) HasTrailer() bool { return r.trailer != nil }
+
 // Trailer returns the trailer, once Next has returned io.EOF.
 func (r *Reader) Trailer() result.Trailer { return *r.trailer }
 

@@ -16,6 +16,8 @@ type View struct {
 	ShardCount
 	// Scope is the client's selector.Scope as text, if that is limited. A server of release 94bc2de8 applies none.
 	Scope string `json:"scope,omitempty"`
+	// ExtraLabels are those that a proxy sets on every series that the client writes. Release cb4f9845 does not tell.
+	ExtraLabels map[string]string `json:"extra_labels,omitempty"`
 }
 
 // A ShardCount says how many shards a cluster has, and how many it began with.

@@ -89,7 +89,11 @@ func (s *server) serveShards(w http.ResponseWriter, r *http.Request) error {
 	scope, err := form.Scope()
 	view := result.View{ShardCount: result.ShardCount{Now: t.Shards, First: t.FirstShards()}}
 	if scope.IsLimited() {
-		view.Scope = scope.String()
+		view.Scope, view.ExtraLabels = scope.String(), make(map[string]string)
+		extra, _ := form.ExtraLabels() // Scope has read them
+		for _, label := range extra {
+			view.ExtraLabels[label.Name] = label.Value
+		}
 	}
 	return AnswerJSON(w, r, func() (any, error) { return view, cmp.Or(err, form.RefuseUnread()) })
 }

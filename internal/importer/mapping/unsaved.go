@@ -113,11 +113,9 @@ func (l *layout) standsApart(c *column) bool {
 // lone column under --label __name__. It is empty if there is none, or if the user has said what becomes of it.
 type LostName struct {
 	Name string
-	// BarsJoining says that nothing else tells what the readings are, so they may not join a saved series.
+	// BarsJoining says that neither a label nor a flag names this very column. Its readings may then not join a saved
+	// series, since the same command would also save a column kvar where it has saved a column kw.
 	BarsJoining bool
-	// BarsReplacing says that they may not overwrite saved samples. A series that the user has named is believed
-	// for new samples, but only a statement about this very column may destroy old ones.
-	BarsReplacing bool
 }
 
 // wordsAroundSlot returns the words of a header like "kWh+ 00:30", without its time of day or its number.
@@ -147,8 +145,6 @@ func (l *layout) lostName(isNamed bool) (lost LostName) {
 	case l.slots == nil && (isNamed || l.drops(metricName)) && !l.namesColumns && !nameOf(l.values[0].name).isValue():
 		lost.Name, words, isStated = strings.ToLower(l.values[0].name), signedNameOf(l.values[0].name), l.values[0].stated
 	}
-	if !isStated && !l.drops(metricName) && !words.isPlain() && !l.saves(words) {
-		lost.BarsJoining, lost.BarsReplacing = !isNamed, true
-	}
+	lost.BarsJoining = !isStated && !l.drops(metricName) && !words.isPlain() && !l.saves(words)
 	return lost
 }

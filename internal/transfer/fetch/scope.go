@@ -9,11 +9,16 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 )
 
+// View returns the cluster as the client sees it.
+func (c *Client) View(ctx context.Context) (view result.View, _ error) {
+	err := c.ask(ctx, 0, Request{Method: http.MethodGet, Path: result.ShardsPath, Header: http.Header{}}, &view)
+	return view, err
+}
+
 // Scope returns the selectors to which the client's token or a proxy limits it, or nothing if it sees every series.
 // They decide an export's content as its own selectors do, so whatever describes the export must have them.
 func (c *Client) Scope(ctx context.Context) (string, error) {
-	var view result.View
-	err := c.ask(ctx, 0, Request{Method: http.MethodGet, Path: result.ShardsPath, Header: http.Header{}}, &view)
+	view, err := c.View(ctx)
 	return view.Scope, err
 }
 

@@ -1,6 +1,8 @@
 package planners_test
 
 import (
+	"bytes"
+	"encoding/csv"
 	"fmt"
 	"io"
 	"net/http"
@@ -49,7 +51,7 @@ func TestACorrectionReplacesWhatItCorrectsOrStops(t *testing.T) {
 		{"time,meter,kw|T1,m,10", "time,meter,kw|T1,m,12|T2,m,13", "", "", "--replace", "[12,13]"},
 		{"time,meter,kw|T1,m,10", "time,meter,kw|T1,m,12|T2,m,13", "", "--replace", "", "[12,13]"},
 		{"time,meter,kw|T1,m,10", "time,Meter,KW|T1,m,12", "", "--replace", "", "[12]"},
-		{"time,meter,kw|T1,m,10", "time,meter,kw|T1,m,10|T2,m,12", named, "", "", "[10,12]"},
+		{"time,meter,kw|T1,m,10", "time,meter,kw|T1,m,10|T2,m,12", named, "", "--drop-label column", "[10,12]"},
 		// These would count twice, so only the user can say that they are other series.
 		{"time,meter,kw,status|T1,m,10,estimated", "time,meter,kw,status|T1,m,12,actual", status, "--replace", "--new-series", "[12][10]"},
 		{"time,meter,site,kw|T1,m,estimated,10", "time,meter,site,kw|T1,m,actual,12", "", "--replace", "--new-series", "[12][10]"},
@@ -296,10 +298,84 @@ func TestStepsOfTheLastReleaseFillNoGap(t *testing.T) {
 	t.Parallel()
 	c := up(t, 1)
 	c.Sluice("import", sheet(t, quarterHours)).Succeeded()
-	isSaved := c.Sluice("import", exportAsLastRelease(t, c, "--match kw --step 15m --lookback 16m --day 2027-01-03")).Status == 0
+	for _, span := range []string{"--day 2027-01-03", "--start 2027-01-03T10:00:00Z --end 2027-01-03T11:30:00Z", "--start 2027-01-03T11:00:00Z --end 2027-01-03T11:30:00Z"} {
+		path := exportAsLastRelease(t, c, "--match kw --step 15m --lookback 16m "+span)
+		c.Sluice("import", path).Exited(1, "only repeats", "\n0 samples saved")
+		c.Sluice("import", "--unchecked", path).Exited(1, "only repeats", "\n0 samples saved")
+	}
+}
+
+// The same bytes are the next piece of a steady series, which TestASteadySeriesIsCopiedPieceByPieceWithoutAFlag lets in.
+func TestStepsOfTheLastReleaseThatOnlyLookBackStayOut(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	c.Sluice("import", sheet(t, quarterHours)).Succeeded()
+	path := exportAsLastRelease(t, c, "--match kw --step 15m --lookback 1h --start 2027-01-03T11:45:00Z --end 2027-01-03T12:15:00Z")
+	isSaved := c.Sluice("import", path).Status == 0
 	knownbug.Expect(t, "pass for raw samples", func(t *testing.T) {
 		if isSaved {
 			t.Error("the steps pass for raw samples")
+		}
+	})
+}
+
+func TestComputedValuesStayOutAfterAnotherProgramHasSavedThem(t *testing.T) {
+	t.Parallel()
+	c, other := up(t, 1), up(t, 1)
+	c.Sluice("import", sheet(t, quarterHours)).Succeeded()
+	other.Sluice("import", sheet(t, "time,meter,kw|2027-01-03 10:00,m,1.5")).Succeeded()
+	// savedAgain returns a copy of a CSV export with other quotes, and with its rows in reverse.
+	savedAgain := func(flags string) string {
+		export := c.Sluice("export", strings.Fields("--match kw --day 2027-01-03 --format csv "+flags)...).Succeeded().Stdout
+		rows, err := csv.NewReader(strings.NewReader(export)).ReadAll()
+		check(t, err)
+		slices.Reverse(rows[1:])
+		var text bytes.Buffer
+		check(t, csv.NewWriter(&text).WriteAll(rows))
+		path := filepath.Join(t.TempDir(), "copy.csv")
+		check(t, os.WriteFile(path, text.Bytes(), 0o666))
+		return path
+	}
+	raw := savedAgain("")
+	for _, flags := range []string{"--step 1h --agg sum", "--step 1d --agg max", "--step 1m --lookback 16m", "--step 15m --lookback 16m"} {
+		path := savedAgain(flags)
+		c.Sluice("import", path).Exited(1, "--label derived=computed", "--as-raw", "\n0 samples saved")
+		c.Sluice("import", "--replace", "--new-series", "--duplicates", "last", raw, path).Exited(1, "--as-raw", "\n0 samples saved")
+		c.Sluice("import", "--dry-run", "--label", "derived=computed", path).Succeeded()
+	}
+	c.Sluice("import", raw).Succeeded()
+	other.Sluice("import", raw).Succeeded()
+}
+
+func TestACorrectionInTheWrongZoneOverwritesNothing(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	day := func(value func(hour int) int) string {
+		table := "time,meter,kw"
+		for hour := range 24 {
+			table += fmt.Sprintf("|2027-01-03 %02d:00,m,%d.5", hour, value(hour))
+		}
+		return sheet(t, table)
+	}
+	right := func(hour int) int { return hour * hour % 17 }
+	c.Sluice("import", "--tz", "Europe/Oslo", day(func(hour int) int { return map[bool]int{true: 9999, false: right(hour)}[hour == 12] })).Succeeded()
+	for flags, shift := range map[string]string{"": "1h0m0s earlier", "--new-series": "1h0m0s earlier", "--tz Asia/Tokyo": "8h0m0s later"} {
+		c.Sluice("import", append(strings.Fields(flags), "--replace", day(right))...).Exited(1, shift, "--allow-shift", "\n0 samples saved")
+	}
+	c.Sluice("import", "--replace", "--tz", "Europe/Oslo", day(right)).Succeeded()
+	c.Sluice("import", "--replace", "--tz", "Europe/Oslo", day(func(int) int { return 0 })).Succeeded()
+	c.Sluice("import", "--replace", "--tz", "Europe/Oslo", day(right)).Succeeded()
+	c.Sluice("import", "--replace", "--allow-shift", day(right)).Succeeded()
+}
+
+func TestALoneCorrectedReadingInTheWrongZoneOverwritesNothing(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	c.Sluice("import", "--tz", "Europe/Oslo", sheet(t, "time,meter,kw|2027-01-03 10:00,m,9999.5|2027-01-03 11:00,m,2.5")).Succeeded()
+	isSaved := c.Sluice("import", "--replace", sheet(t, "time,meter,kw|2027-01-03 10:00,m,1.5")).Status == 0
+	knownbug.Expect(t, "overwrites its neighbour", func(t *testing.T) {
+		if isSaved {
+			t.Error("the correction overwrites its neighbour")
 		}
 	})
 }
@@ -312,7 +388,7 @@ func TestASteadySeriesIsCopiedPieceByPieceWithoutAFlag(t *testing.T) {
 		closed.Timestamps, closed.Values = append(closed.Timestamps, 1798970400000+minute*60_000), append(closed.Values, 1)
 	}
 	check(t, connect(t, c).Write(t.Context(), closed))
-	for _, span := range [][2]string{{"00", "09"}, {"10", "19"}, {"40", "59"}, {"25", "30"}, {"00", "59"}} {
+	for _, span := range [][2]string{{"00", "09"}, {"10", "19"}, {"40", "59"}, {"25", "30"}, {"20", "24"}, {"31", "39"}, {"00", "59"}} {
 		piped := e2e.Command(t, "import", "--server", other.URL, "-")
 		piped.Stdin = strings.NewReader(c.Sluice("export", "--match", "closed",
 			"--start", "2027-01-03T10:"+span[0]+":00Z", "--end", "2027-01-03T10:"+span[1]+":00Z").Succeeded().Stdout)

@@ -65,19 +65,21 @@ func TestNothingInAHeaderThatTellsRunsApartIsLeftOut(t *testing.T) {
 	t.Parallel()
 	c, user := up(t, 1), importer{T: t}
 	for name, test := range map[string]struct{ table, first, second, flags string }{
-		"periods": {"date,%s_1|%s,1.5", "kWh", "kvarh", "--period 30m --clock-column FIRST_1"},
-		"pq":      {"date,%s1|%s,1.5", "P", "Q", "--period 1h --clock-column FIRST1"},
-		"signs":   {"date,kWh%s 1|%s,1.5", "+", "-", "--period 1h --clock-column 'kWhFIRST 1' --label unit=kwh"},
-		"voltage": {"time,kw,%s 22 kV|%s,1.5,", "Oslo", "Bergen", ""},
-		"foreign": {"time,Wirkleistung,%s|%s,1.5,", "Nord", "Süd", ""},
-		"clocks":  {"date,%s 06:00|%s,1.5", "North", "South", "--clock-column 'FIRST 06:00'"},
-		"corner":  {"%s,kw|%s,1.5", "North", "South", ""},
-		"zoned":   {"%s time,kw|%s 00:00Z,1.5", "East", "West", ""},
-		"apart":   {"time,kw,,Meter: %s|%s,1.5,,", "4711", "4712", ""},
-		"remark":  {"time,Leistung,Zähler: %s|%s,1.5,", "4711", "4712", ""},
-		"empty":   {"time,%s,kw|%s,,1.5", "North", "South", ""},
-		"phase":   {"time,kw|,%s|%s,1.5", "A", "C", "--skip-untimed"},
-		"unit":    {"time,power|,%s|%s,1.5", "kW", "MW", "--skip-untimed"},
+		"readings": {"time,%s|%s,1.5", "kw", "kvar", "--label __name__=power"},
+		"named":    {"date,%s_1|%s,1.5", "kWh", "kvarh", "--period 30m --clock-column FIRST_1 --label __name__=energy"},
+		"periods":  {"date,%s_1|%s,1.5", "kWh", "kvarh", "--period 30m --clock-column FIRST_1"},
+		"pq":       {"date,%s1|%s,1.5", "P", "Q", "--period 1h --clock-column FIRST1"},
+		"signs":    {"date,kWh%s 1|%s,1.5", "+", "-", "--period 1h --clock-column 'kWhFIRST 1' --label unit=kwh"},
+		"voltage":  {"time,kw,%s 22 kV|%s,1.5,", "Oslo", "Bergen", ""},
+		"foreign":  {"time,Wirkleistung,%s|%s,1.5,", "Nord", "Süd", ""},
+		"clocks":   {"date,%s 06:00|%s,1.5", "North", "South", "--clock-column 'FIRST 06:00'"},
+		"corner":   {"%s,kw|%s,1.5", "North", "South", ""},
+		"zoned":    {"%s time,kw|%s 00:00Z,1.5", "East", "West", ""},
+		"apart":    {"time,kw,,Meter: %s|%s,1.5,,", "4711", "4712", ""},
+		"remark":   {"time,Leistung,Zähler: %s|%s,1.5,", "4711", "4712", ""},
+		"empty":    {"time,%s,kw|%s,,1.5", "North", "South", ""},
+		"phase":    {"time,kw|,%s|%s,1.5", "A", "C", "--skip-untimed"},
+		"unit":     {"time,power|,%s|%s,1.5", "kW", "MW", "--skip-untimed"},
 	} {
 		command := func(word, date string) string {
 			flags := strings.Replace(test.flags, "FIRST", word, 1)
@@ -90,7 +92,7 @@ func TestNothingInAHeaderThatTellsRunsApartIsLeftOut(t *testing.T) {
 			t.Errorf("%s: the tables merge", name)
 			continue
 		}
-		user.must(user.choose(out, map[bool]string{true: "column=", false: "title="}[strings.Contains(test.flags, "--clock")]))
+		user.must(user.choose(out, map[bool]string{true: "column=", false: "title="}[strings.Contains(test.flags, "--clock") || name == "readings"]))
 		out, _ = user.run(command(test.first, "2027-01-05"))
 		user.must(user.choose(out, "--drop-label"))
 		got := c.Sluice("export", "--match", fmt.Sprintf("{case=%q}", name), "--all-time", "--format", "ndjson").Succeeded().Stdout
@@ -122,7 +124,9 @@ func TestAnOrdinaryFeedsNextFileNeedsNoFlag(t *testing.T) {
 		{"time,Oslo,Bergen,Bodø|%s,1.5,2.5,", ""},
 		{"time,Active Power,Reactive Power,export_kw|%s,1.5,,", ""},
 		{"time,kw|UTC,kW|%s,1.5", "--skip-untimed"},
-		{"time,kw|%s,1.5", "--label __name__=power"},
+		{"time,kw|%s,1.5", "--label __name__=power_kw"},
+		{"time,kw|%s,1.5", "--label __name__=power --value-column kw"},
+		{"time,reading|%s,1.5", "--label __name__=power"},
 		{"date,HE01|%s,1.5", "--clock-column HE01"},
 		{"date,kWh_1|%s,1.5", "--period 30m --label unit=kWh"},
 	} {

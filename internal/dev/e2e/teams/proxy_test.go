@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -93,4 +94,50 @@ func TestATicketIsForItsExtraLabels(t *testing.T) {
 	if reply, _ := replace("south", ticket); reply.Status != http.StatusPreconditionRequired || r.everything() != want {
 		t.Errorf("the ticket for the north gets %v for the south", reply)
 	}
+}
+
+// table returns the path of a new CSV file.
+func (r *rig) table(text string) string {
+	path := filepath.Join(r.t.TempDir(), "table.csv")
+	r.must(os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+func TestBehindAProxyImportComparesTheSeriesThatItWrites(t *testing.T) {
+	r := up(t)
+	proxy := r.northProxy(r.admin)
+	load := func(rows string, flags ...string) e2e.Outcome {
+		return r.as(r.admin, append([]string{"import", "--server", proxy, r.table(rows)}, flags...)...)
+	}
+	load("time,kw\n2026-01-01 10:00,1.5\n").Succeeded()
+	want := r.everything()
+	load("time,kw\n2026-01-01 09:00,0.5\n2026-01-01 10:00,2.5\n").Exited(1, "another value is already saved")
+	load("time,region,kw\n2026-01-01 08:00,north,0.5\n2026-01-01 09:00,south,0.5\n").Exited(1, "--label region=north")
+	if got := r.everything(); got != want {
+		t.Errorf("refused imports leave\n%s\nwant\n%s", got, want)
+	}
+	load("time,kw\n2026-01-01 10:00,2.5\n", "--replace").Succeeded()
+}
+
+func TestATokenOfManySelectorsImportsManySeries(t *testing.T) {
+	r := up(t)
+	var selectors []string
+	for region := range 16 {
+		selectors = append(selectors, "--match", fmt.Sprintf(`{region="r%d"}`, region))
+	}
+	rows := []byte("__name__,region,meter,timestamp,value\n")
+	for meter := range 2000 {
+		rows = fmt.Appendf(rows, "kw,r0,70705750%010d,2026-01-01T12:00:00Z,1\n", meter)
+	}
+	r.as(r.add("team", "read,write", selectors...), "import", r.table(string(rows))).Succeeded()
+	r.requireIn(r.everything(), `"series":2000,`)
+}
+
+func TestATokenThatCannotReadLetsNoUnmarkedExportPass(t *testing.T) {
+	r := up(t)
+	secret := r.add("feed", "write")
+	copied := r.table("labels,timestamp,value\n" + `"{""__name__"":""kw""}",2026-01-01T10:00:00Z,1` + "\n")
+	r.as(secret, "import", copied).Exited(1, "cannot be read", "--as-raw")
+	r.as(secret, "import", "--as-raw", copied).Succeeded()
+	r.as(secret, "import", r.table("time,kw\n2026-01-01 11:00,1.5\n")).Succeeded()
 }
