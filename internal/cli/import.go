@@ -23,8 +23,9 @@ type importFlags struct {
 	table  tableFlags
 	dryRun bool
 	draft  string
-	// stdinHead has the first whole lines of standard input, for trials.
-	stdinHead []byte
+	// stdinHead has the first whole lines of standard input, for trials. stdinIsCut says that it is not all.
+	stdinHead  []byte
+	stdinIsCut bool
 }
 
 func newImportCommand() *cobra.Command { return new(importFlags).command() }
@@ -92,7 +93,7 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 		defer cfg.Cluster.Close()
 	}
 	if slices.Contains(paths, importer.Stdin) {
-		if cfg.Stdin, f.stdinHead, err = peekLines(cfg.Stdin); err != nil {
+		if cfg.Stdin, f.stdinHead, f.stdinIsCut, err = peekLines(cfg.Stdin); err != nil {
 			return fmt.Errorf("standard input: %w", err)
 		}
 	}

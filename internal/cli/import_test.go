@@ -91,3 +91,23 @@ func followImport(t *testing.T, line, indent string) string {
 	}
 	return out.String()
 }
+
+func TestADraftMarksEverySettingThatNoFlagStates(t *testing.T) {
+	for _, test := range []struct{ flags, table, want string }{
+		{"", "time,kw|2026-03-29 01:00,0|2026-03-29 02:00,0|2026-03-29 04:00,0", `"interval_end": "? true"`},
+		{"--interval-end", "time,kw|2026-03-29 02:00,0", `"interval_end": true`},
+		{"", "time,kw|2026-03-29 01:00,0|2026-03-29 02:00,0|2026-03-29 03:00,0", `"zone": "? +01:00"`},
+		{"--absent x", "time,kw|2026-05-14 01:00,1.5|2026-05-14 02:00,2.5|2026-05-14 03:00,off", `"x", "? off"`},
+		{"", "time,kw|2026-05-14 01:00,1.5|Total,1.5", `"skip_untimed": "? true"`},
+		{"", "date,time,kw|2026-05-14,15,1.5|2026-05-14,1430,2.5", `"clock_digits": "? 4"`},
+	} {
+		dir := t.TempDir()
+		writeTable(t, dir+"/t.csv", strings.ReplaceAll(test.table, "|", "\n"))
+		_, out := runInShell(t, fmt.Sprintf("sluice import --dry-run --tz Europe/Oslo %s --draft '%s/m.json' '%[2]s/t.csv'", test.flags, dir))
+		draft, _ := os.ReadFile(dir + "/m.json") // or it lacks the setting
+		status, _ := runInShell(t, fmt.Sprintf("sluice import --dry-run --mapping '%s/m.json' '%[1]s/t.csv'", dir))
+		if !strings.Contains(strings.Join(strings.Fields(string(draft)), " "), test.want) || (status != 0) != strings.Contains(test.want, "?") {
+			t.Errorf("the draft for %s lacks %s, or gives the status %d:\n%s%s", test.table, test.want, status, draft, out)
+		}
+	}
+}

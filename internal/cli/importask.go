@@ -26,10 +26,10 @@ func (f *importFlags) withCommands(cmd *cobra.Command, err error) error {
 	}
 	choices, obstacle := f.workingChoices(cmd, question.Choices)
 	if choices == nil {
-		choices = question.Choices[:min(len(question.Choices), maxCommands)]
-		if obstacle != nil && !errors.Is(obstacle, importer.ErrNoTable) {
-			err = fmt.Errorf("%w\nThere is also a fault that no flag mends: %v", err, obstacle) //nolint:errorlint // the question is the error
+		if obstacle != nil && !errors.Is(obstacle, importer.ErrNoTable) && !f.stdinIsCut {
+			return fmt.Errorf("%w\nThere is also a fault that no flag mends: %v", err, obstacle) //nolint:errorlint // the question is the error
 		}
+		choices = question.Choices[:min(len(question.Choices), maxCommands)] // the input allows no trial
 	}
 	paths := cmd.Flags().Args()
 	if cmd.ArgsLenAtDash() >= 0 {
@@ -95,14 +95,14 @@ func (f *importFlags) trialConfig(cmd *cobra.Command, more []string) (importer.C
 	return trial.config, err
 }
 
-// peekLines returns a reader with all of a stream, and the whole lines among its first bytes.
-func peekLines(stream io.Reader) (all io.Reader, head []byte, err error) {
+// peekLines returns a reader with all of a stream, and the whole lines among its first bytes. isCut says that more follows.
+func peekLines(stream io.Reader) (all io.Reader, head []byte, isCut bool, err error) {
 	const headBytes = 1 << 20
 	buffered := bufio.NewReaderSize(stream, headBytes)
 	if head, err = buffered.Peek(headBytes); errors.Is(err, io.EOF) {
-		return bytes.NewReader(head), head, nil
+		return bytes.NewReader(head), head, false, nil
 	}
-	return buffered, bytes.Clone(head[:bytes.LastIndexByte(head, '\n')+1]), err
+	return buffered, bytes.Clone(head[:bytes.LastIndexByte(head, '\n')+1]), true, err
 }
 
 // typedFlags returns the flags that the command was given.

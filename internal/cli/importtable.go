@@ -120,7 +120,7 @@ func (f *importFlags) writeDraft(cmd *cobra.Command, cfg importer.Config) error 
 	}
 	draft, err := importer.Draft(cmd.Context(), guessed, cfg.Mapping)
 	if err != nil {
-		return err
+		return f.withCommands(cmd, err)
 	}
 	// An earlier draft may go, but not a mapping that someone has finished, nor a table that was named by mistake.
 	if old, err := os.ReadFile(f.draft); err == nil && len(old) > 0 && !bytes.Equal(old, draft.Text) {

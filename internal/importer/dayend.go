@@ -12,7 +12,9 @@ import (
 
 // A midnightWatch finds files whose days may run past midnight under one date, as from 01:00 to 00:00 or from
 // 06:00 to 05:00. The rows of such a date are rotated: they are in order, but for its earliest, which follow its last.
+// If the user has said when the days start, it counts dates and times of day from then, and checks the rows at that very time.
 type midnightWatch struct {
+	*mapping.Options
 	origins origins
 	// date is the series' latest. It has no rows before the series' first sample.
 	date dateRows
@@ -45,6 +47,10 @@ type dateCounts struct {
 	// early rows' times of day, and start is the earliest of the other rows'.
 	line          int64
 	latest, start time.Duration
+	// atStart is the line of a row at which a date starts, or 0. startsFirst and startsLast count
+	// the dates that are in order with such a row as their first, and as their last.
+	atStart                 int64
+	startsFirst, startsLast int
 }
 
 const noLine = -1
@@ -52,7 +58,7 @@ const noLine = -1
 // add is shown a series' samples in the order of time.
 func (w *midnightWatch) add(s mapping.Sample) {
 	d := &w.date
-	midnight := s.Written() - clock(s).Milliseconds()
+	midnight := s.Written() - w.clock(s).Milliseconds()
 	if d.rows == 0 || midnight != d.midnight || !sameFile(s.Line, d.last.Line) {
 		lineBefore := int64(noLine)
 		if d.rows > 0 {
@@ -73,10 +79,10 @@ func (w *midnightWatch) add(s mapping.Sample) {
 
 // endDate counts the latest date. It takes the line of the series' next sample, or noLine.
 func (w *midnightWatch) endDate(lineAfter int64) {
-	// Any order of so few rows is sorted or rotated, so they count only if they stand together and end at 00:00.
+	// Any order of so few rows is sorted or rotated, so they count only if they stand together, and end at 00:00 or are three shifts.
 	const fewestRows = 3
 	d := w.date
-	if w.date.rows = 0; d.rows < fewestRows {
+	if w.date.rows = 0; d.rows == 0 || d.rows < fewestRows && w.DayStart == nil {
 		return
 	}
 	file := d.first.Line >> lineBits
@@ -84,16 +90,28 @@ func (w *midnightWatch) endDate(lineAfter int64) {
 		w.files[file] = &dateCounts{start: 24 * time.Hour}
 	}
 	counts := w.files[file]
+	hasStart := w.clock(d.first) == 0
+	if hasStart {
+		counts.atStart = cmp.Or(counts.atStart, d.first.Line)
+	}
+	if d.rows < fewestRows {
+		return
+	}
 	at, isRotated := d.rotation()
+	areShifts := at.late.Time-at.early.Time == cell.DayMillis/fewestRows
 	isAmong := func(line int64) bool { return (at.early.Line < line) != (at.late.Line < line) }
 	switch together := !isAmong(d.lineBefore) && !isAmong(lineAfter); {
 	case d.rising.count == 0 || d.falling.count == 0:
-		counts.ordered++
-	case isRotated && !d.isPaged(lineAfter) && (d.rows > fewestRows || together && clock(at.early) == 0):
-		counts.rotated++
+		if counts.ordered++; hasStart {
+			counts.startsFirst++
+		}
+	case isRotated && !d.isPaged(lineAfter) && (d.rows > fewestRows || together && (w.clock(at.early) == 0 || areShifts)):
+		if counts.rotated++; w.clock(at.early) == 0 {
+			counts.startsLast++
+		}
 		counts.together = counts.together || together
 		counts.line = cmp.Or(counts.line, at.early.Line)
-		counts.latest, counts.start = max(counts.latest, clock(at.early)), min(counts.start, clock(at.late))
+		counts.latest, counts.start = max(counts.latest, w.clock(at.early)), min(counts.start, w.clock(at.late))
 	default:
 		counts.shuffled++
 	}
@@ -124,7 +142,12 @@ func (d dateRows) isPaged(lineAfter int64) bool {
 func (w *midnightWatch) check() error {
 	for _, file := range slices.Sorted(maps.Keys(w.files)) {
 		switch c := w.files[file]; {
-		case c.rotated <= 2*c.shuffled || c.rotated <= c.ordered && !c.together:
+		case w.DayStart != nil && c.atStart != 0:
+			isLast := c.startsLast > 2*c.shuffled && c.startsLast >= c.startsFirst
+			if err := w.CheckDayStart(w.origins.place(c.atStart), c.startsFirst > c.shuffled+c.rotated, isLast); err != nil {
+				return err
+			}
+		case w.DayStart != nil, c.rotated <= 2*c.shuffled || c.rotated <= c.ordered && !c.together:
 		case c.latest == 0:
 			return mapping.AskForDayStart(w.origins.place(c.line)+
 				": the time 00:00 follows the last time of its own date, so it may mean the day's end", time.Minute)
@@ -136,7 +159,11 @@ func (w *midnightWatch) check() error {
 	return nil
 }
 
-// clock returns the time of day as it is written.
-func clock(s mapping.Sample) time.Duration {
-	return time.Duration((s.Written()%cell.DayMillis+cell.DayMillis)%cell.DayMillis) * time.Millisecond
+// clock returns the time of day as it is written, counted from the start of the day.
+func (w *midnightWatch) clock(s mapping.Sample) time.Duration {
+	millis := s.Written()
+	if w.DayStart != nil {
+		millis -= w.DayStart.Milliseconds()
+	}
+	return time.Duration((millis%cell.DayMillis+cell.DayMillis)%cell.DayMillis) * time.Millisecond
 }

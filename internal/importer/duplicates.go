@@ -32,6 +32,7 @@ type resolver struct {
 	last mapping.Sample // the last sample in out, with its line
 	hour repeatedHour
 
+	clock    zoneClock
 	midnight midnightWatch
 }
 
@@ -39,7 +40,8 @@ type resolver struct {
 func (j *importJob) newResolver(visit files.Visitor) *resolver {
 	return &resolver{
 		importJob: j, visit: visit,
-		midnight: midnightWatch{origins: j.origins, files: make(map[int64]*dateCounts)},
+		clock:    zoneClock{zone: j.Mapping.Zone},
+		midnight: midnightWatch{Options: &j.Mapping, origins: j.origins, files: make(map[int64]*dateCounts)},
 		hour:     repeatedHour{open: make(map[int64]bool), before: make(map[int64]mapping.Sample)},
 	}
 }
@@ -85,11 +87,16 @@ func (r *resolver) keep(s mapping.Sample) error {
 	if r.out.Len() > 0 && !sameFile(s.Line, r.last.Line) {
 		r.hour.before[fileOf(r.last.Line)], r.hour.before[fileOf(s.Line)] = r.last, s
 	}
+	if s.Local {
+		if err := r.spellBack(s); err != nil {
+			return err
+		}
+	}
 	switch {
 	case s.Absent:
 		r.skipped.Absent++
 	case r.out.Len() == 0 || s.Time != r.last.Time:
-		if r.Mapping.DayStart == nil && r.origins[s.Line>>lineBits].hasClocks {
+		if r.origins[s.Line>>lineBits].hasClocks {
 			r.midnight.add(s)
 		}
 		if r.out.Len() == chunk.MaxSamples {
@@ -99,6 +106,20 @@ func (r *resolver) keep(s mapping.Sample) error {
 		}
 		r.out.Append(s.Time, s.Value)
 		r.last = s
+	default:
+		return r.keepOne(s)
+	}
+	return nil
+}
+
+// keepOne is for a sample with the time of the last one.
+func (r *resolver) keepOne(s mapping.Sample) error {
+	if s.Local && r.last.Local && sameFile(s.Line, r.last.Line) && !r.Mapping.PicksDuplicates() {
+		if err := r.checkCollision(r.last, s); err != nil {
+			return err
+		}
+	}
+	switch {
 	case math.Float64bits(s.Value) == math.Float64bits(r.last.Value) || r.Mapping.Duplicates == mapping.First:
 		r.skipped.Duplicates++
 	case r.Mapping.Duplicates == mapping.Last:
@@ -139,10 +160,8 @@ func (r *resolver) clash(a, b mapping.Sample) error {
 	if r.Mapping.Zone == nil && mayBeRepeated(when) {
 		q.Hint = "If these are local times and the clocks went back, name the zone as in --tz Europe/Oslo."
 	}
-	if zone := r.Mapping.Zone; zone != nil && !r.Mapping.IntervalEnd {
-		if change, _ := when.In(zone).ZoneBounds(); when.Sub(change) == time.Hour {
-			q.Choices = []mapping.Choice{{Meaning: "the clocks have just gone back, and times mark the end of an interval", Flags: []string{"--interval-end"}}}
-		}
+	if b.Local && r.clock.endsRepeatedHour(b.Time) && !r.Mapping.IntervalEnd {
+		q.Choices = []mapping.Choice{intervalEnd}
 	}
 	q.Choices = slices.Concat(q.Choices, r.tables.asLabels, []mapping.Choice{
 		{Meaning: "of two values for one time, the last", Flags: []string{"--duplicates", mapping.Last}},
@@ -165,6 +184,7 @@ func (r *resolver) endSeries() error {
 		}
 	}
 	clear(r.hour.before)
+	r.clock.hasChange = false
 	r.midnight.endDate(noLine)
 	return r.flush()
 }

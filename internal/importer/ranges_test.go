@@ -2,11 +2,8 @@ package importer
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
-
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 func TestTheEndOfARangeIsReadOrRefused(t *testing.T) {
@@ -110,10 +107,28 @@ func TestAZoneWithAReversedSignIsNoOffset(t *testing.T) {
 }
 
 func TestTheOffsetOfAnEndDoesNotReachAcrossAChangeOfTheClocks(t *testing.T) {
-	knownbug.Expect(t, "has the offset of its end", func(t *testing.T) {
-		got, _ := delivered(t, pipedIn(t, "Europe/Oslo", "time,kw\n2026-03-29 01:45 - 03:00 +0200,1.5\n"))
-		if got != `{__name__="kw"} 00:45=1.5` && !strings.HasPrefix(got, "!") {
-			t.Errorf("the start has the offset of its end: %s", got)
+	for _, test := range []struct{ zone, text, want string }{
+		{"Europe/Oslo", "2026-03-29 01:45 - 03:00 +0200", "00:45"},
+		{"Europe/Oslo", "2026-10-25 02:45 - 02:00 +0100", "00:45"},
+		{"Europe/Oslo", "2026-10-25 02:00 - 02:00 +0100", "00:00"},
+		{"Europe/Oslo", "2026-10-25 02:45 - 03:00 +0200", "00:45"},
+		{"Europe/Oslo", "2026-10-25 02:15 - 02:30 +0100", "01:15"},
+		{"Europe/Oslo", "2026-10-25 01:45 - 02:00 +0100", "00:45"}, // winter time all year
+		{"Europe/Oslo", "2026-03-28 06:00 - 06:00 +0200", "05:00"},
+		{"Europe/Oslo", "2026-03-01 - 2026-04-01 00:00+02:00", "23:00"},
+		{"Europe/Oslo", "2026-01-01 - 2027-01-01 00:00+01:00", "23:00"},
+		{"Europe/London", "2026-10-25 01:45 - 01:00 GMT", "00:45"},
+		{"Europe/London", "2026-10-25 00:00 - 04:00 UTC", "00:00"},
+		{"Etc/GMT-2", "2026-03-29 01:45 - 03:00 +0200", "23:45"},
+		{"UTC", "2026-03-29 01:45 - 03:00 +0200", "![--tz Europe/Oslo] [--tz '+02:00']"},
+		{"UTC", "2026-11-01 01:45 - 01:00 -0500", "![--tz America/New_York]"},
+	} {
+		if test.want[0] != '!' {
+			test.want = `{__name__="kw"} ` + test.want + "=1.5"
 		}
-	})
+		t.Run(test.text, func(t *testing.T) {
+			got, _ := delivered(t, pipedIn(t, test.zone, "time,kw\n"+test.text+",1.5\n"))
+			require(t, got, test.want)
+		})
+	}
 }

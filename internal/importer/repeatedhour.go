@@ -2,8 +2,10 @@ package importer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -26,7 +28,7 @@ type repeatedHour struct {
 
 // endsBefore reports whether s says no more about the order of the hour's rows.
 func (h *repeatedHour) endsBefore(s mapping.Sample) bool {
-	return len(h.samples) > 0 && s.Time >= h.end && (len(h.open) == 0 || s.Time >= h.end+cell.DayMillis)
+	return len(h.samples) > 0 && s.Time > h.end && (len(h.open) == 0 || s.Time >= h.end+cell.DayMillis)
 }
 
 func (h *repeatedHour) add(s mapping.Sample, o *mapping.Options) {
@@ -69,8 +71,14 @@ func (r *resolver) settleHour() error {
 			previous = &s
 		}
 		slices.SortStableFunc(rows[file], func(a, b *mapping.Sample) int { return cmp.Compare(a.Line, b.Line) })
+		if r.Mapping.IntervalEnd {
+			previous, rows[file], next[file] = r.settleEdge(previous, rows[file], next[file])
+		}
+		if len(rows[file]) == 0 {
+			continue
+		}
 		if err := r.settleRows(previous, rows[file], next[file]); err != nil {
-			return err
+			return r.withIntervalEnd(err, file)
 		}
 	}
 	slices.SortFunc(samples, compareSamples)
@@ -82,6 +90,42 @@ func (r *resolver) settleHour() error {
 	r.hour.samples = samples[:0]
 	clear(r.hour.open)
 	return nil
+}
+
+// withIntervalEnd adds that choice to a question about a file that has two rows for the time from which the clocks go back.
+func (r *resolver) withIntervalEnd(err error, file int64) error {
+	ends := slices.DeleteFunc(slices.Clone(r.hour.samples), func(s mapping.Sample) bool { return s.Time != r.hour.end || fileOf(s.Line) != file })
+	if q, ok := errors.AsType[*mapping.Question](err); ok && len(ends) > 1 && !r.Mapping.IntervalEnd {
+		q.Choices = append([]mapping.Choice{intervalEnd}, q.Choices...)
+	}
+	return err
+}
+
+// settleEdge is for times that end their intervals. A table writes the instant at which the clocks go back from 03:00 to 02:00 as
+// one of those two times. The other then happens only once, and its row is returned as a neighbour of the remaining ones.
+func (r *resolver) settleEdge(previous *mapping.Sample, rows []*mapping.Sample, next *mapping.Sample) (*mapping.Sample, []*mapping.Sample, *mapping.Sample) {
+	at := func(rows []*mapping.Sample, instant int64) []*mapping.Sample {
+		return slices.DeleteFunc(slices.Clone(rows), func(s *mapping.Sample) bool { return s.Time != instant })
+	}
+	opening, closing := r.hour.end-2*r.hour.shift, r.hour.end-r.hour.shift
+	ordered := slices.Clone(rows)
+	stepsBackToOpening := len(at(rows, opening)) > 1 || r.sortOldestFirst(previous, ordered, next) && len(at(ordered[1:], opening)) > 0
+	edge, neighbour := at(rows, opening), &previous
+	if stepsBackToOpening && len(at(rows, closing)) < 2 {
+		edge, neighbour = at(rows, closing), &next
+		r.hour.moveToSecondPass(edge)
+	}
+	if len(edge) > 0 && !edge[0].Absent {
+		*neighbour = edge[0]
+	}
+	return previous, slices.DeleteFunc(rows, func(s *mapping.Sample) bool { return slices.Contains(edge, s) }), next
+}
+
+func (h *repeatedHour) moveToSecondPass(rows []*mapping.Sample) {
+	for _, s := range rows {
+		s.Time += h.shift
+		s.Offset -= int16(h.shift / time.Minute.Milliseconds())
+	}
 }
 
 const offsetAdvice = "write those times with their offsets, as in 02:15:00+01:00"
@@ -109,11 +153,22 @@ func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, 
 	// Rows of one pass show it only by their neighbours, which in a correction may be any.
 	isOnePass := ok && (second == nil || len(second) == len(rows)) && hasReadings
 	mayBeSwapped := len(upper) == 1 && len(lower) == 1 && (upper[0].Absent != lower[0].Absent || upper[0].Value != lower[0].Value) && !isChosen
-	if at := len(rows) - len(second); len(rows) > 2 && hasReadings && 0 < at && at < len(rows) && rows[at].Time == rows[at-1].Time {
+	at := len(rows) - len(second)
+	stepsBack := hasReadings && 0 < at && at < len(rows)
+	mayBeOnePass := stepsBack && choice != mapping.Unbroken && r.hour.mayBeOnePass(previous, rows, at, next)
+	if len(rows) > 2 && stepsBack && rows[at].Time == rows[at-1].Time {
 		mayBeSwapped = true // a sorted sheet with gaps has only such a tie, and any of its other rows may be of either pass
 	}
 	local := time.UnixMilli(first.Time).In(r.Mapping.Zone).Format(time.DateTime)
 	switch {
+	case mayBeOnePass && isChosen && r.Mapping.PicksDuplicates():
+		if second = nil; choice == mapping.Last {
+			second = rows
+		}
+	case mayBeOnePass && lower != nil:
+		return r.askAboutStep(rows[at].Line, unbroken)
+	case mayBeOnePass && choice != mapping.ByRows:
+		return r.askAboutStep(rows[at].Line, byRows)
 	case ok && mayBeSwapped && choice != mapping.ByRows && choice != mapping.Unbroken:
 		return &mapping.Question{
 			Reason: fmt.Sprintf("%s: the time %s happens twice in %v, where the clocks go back, and only the order of its two rows "+
@@ -159,11 +214,49 @@ func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, 
 			Hint:    "If neither holds for all of them, " + offsetAdvice + ".",
 		}
 	}
-	for _, s := range second {
-		s.Time += r.hour.shift
-		s.Offset -= int16(r.hour.shift / time.Minute.Milliseconds())
-	}
+	r.hour.moveToSecondPass(second)
 	return nil
+}
+
+// mayBeOnePass reports whether rows that step back at an index may only repeat each other, or be out of order: no
+// time has two values, and as two passes they would have a step across the change that their neighbours do not have.
+func (h *repeatedHour) mayBeOnePass(previous *mapping.Sample, rows []*mapping.Sample, at int, next *mapping.Sample) bool {
+	values, usual := make(map[int64]uint64), int64(0)
+	for i, s := range rows {
+		if value, ok := values[s.Time]; ok && value != math.Float64bits(s.Value) {
+			return false
+		}
+		if values[s.Time] = math.Float64bits(s.Value); i > 0 && i != at {
+			usual = max(usual, s.Time-rows[i-1].Time)
+		}
+	}
+	if usual == 0 { // there are only two rows
+		usual = h.shift
+		if previous != nil {
+			usual = min(usual, rows[0].Time-previous.Time)
+		}
+		if next != nil {
+			usual = min(usual, next.Time-rows[1].Time-h.shift)
+		}
+	}
+	return 2*(rows[at].Time+h.shift-rows[at-1].Time) >= 3*usual // a logger's steps vary a little
+}
+
+// askAboutStep is for rows that mayBeOnePass. line is of the one that steps back.
+func (r *resolver) askAboutStep(line int64, twoPasses mapping.Choice) error {
+	q := &mapping.Question{
+		Reason: fmt.Sprintf("%s: the rows of %v step back in the hour that happens twice in %v, but not as far as the clocks do, "+
+			"so they may only be repeated or out of order", r.origins.place(line), r.key, r.Mapping.Zone),
+		Choices: []mapping.Choice{{Meaning: "the clocks go back at that row", Flags: twoPasses.Flags}},
+		Hint:    "If none holds for all series, " + offsetAdvice + ".",
+	}
+	for _, pass := range []string{mapping.First, mapping.Last} {
+		q.Choices = append(q.Choices, mapping.Choice{
+			Meaning: "the table has only the " + pass + " of the two hours, and any rows that repeat a time are duplicates",
+			Flags:   []string{"--repeated-hour", pass, "--duplicates", mapping.First},
+		})
+	}
+	return q
 }
 
 // cutTwins returns the first row of each time, and the others.

@@ -17,7 +17,7 @@ import (
 
 // A sorted run is a sequence of records, each after its length in four bytes. A record
 // is a key after its length, and then samples: the change in the step of time, the
-// step of the line with three flags, the offset if that has changed, and the value. That is about ten bytes a sample.
+// step of the line with four flags, the offset if that has changed, and the value. That is about ten bytes a sample.
 // Only the process that wrote a run can read it, so it has no version.
 const (
 	// A merge holds one record and one buffer for each run.
@@ -25,7 +25,7 @@ const (
 	runBufferBytes  = 8 << 10
 	writeBatchBytes = 1 << 20
 
-	repeatedFlag, absentFlag, offsetFlag, flagBits = 1, 2, 4, 3
+	repeatedFlag, absentFlag, offsetFlag, localFlag, flagBits = 1, 2, 4, 8, 4
 )
 
 var le = binary.LittleEndian
@@ -48,6 +48,9 @@ func (w *runWriter) add(key string, samples []mapping.Sample) {
 			flags := (s.Line - line) << flagBits
 			if s.Repeated {
 				flags |= repeatedFlag
+			}
+			if s.Local {
+				flags |= localFlag
 			}
 			if s.Absent {
 				flags |= absentFlag
@@ -120,7 +123,7 @@ func (r *runReader) next() error {
 		line += flags >> flagBits
 		r.decoded = append(r.decoded, mapping.Sample{
 			Time: time, Line: line, Offset: offset, Value: math.Float64frombits(le.Uint64(b)),
-			Repeated: flags&repeatedFlag != 0, Absent: flags&absentFlag != 0,
+			Local: flags&localFlag != 0, Repeated: flags&repeatedFlag != 0, Absent: flags&absentFlag != 0,
 		})
 	}
 	r.rest = r.decoded

@@ -104,7 +104,7 @@ func (j *importJob) spoolSamples(ctx context.Context, in *input, r *files.Reader
 		}
 		j.report.Absent += samples.Absent
 		j.report.Untimed += samples.Untimed
-		endsTrial := j.isTrial && len(samples.List) > 0 && rows.Footer() == ""
+		endsTrial := j.isTrial && len(samples.List) > 0 && len(j.spool.samples)+len(samples.List) > trialSamples && rows.Footer() == ""
 		if err := j.spool.add(samples.Keys, samples.List, j.origins.enter(from)); err != nil || endsTrial {
 			return err
 		}

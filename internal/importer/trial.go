@@ -10,8 +10,8 @@ import (
 	"kestrelgrid.example/sluice/internal/importer/mapping"
 )
 
-// trialTables is how many of an import's tables a trial reads.
-const trialTables = 32
+// A trial reads so many of an import's tables. Once it has so many samples, it reads only a block of each.
+const trialTables, trialSamples = 32, 200_000
 
 // ErrNoTable says that an import's inputs are all exports, or pipes that cannot be read again.
 var ErrNoTable = errors.New("--draft needs a table in a file or on standard input; an export needs no mapping")

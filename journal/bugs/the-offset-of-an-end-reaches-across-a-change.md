@@ -1,13 +1,13 @@
-# The offset of a range's end reaches across a change of the clocks
+# The offset of a range's end reached across a change of the clocks
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
-**How it shows.** Import saves `2026-03-29 01:45 - 03:00 +0200` at 23:45 UTC, with exit status 0, although 01:45 in Oslo was 00:45 UTC. Other ranges of that file are right.
+**How it showed.** Import saved `2026-03-29 01:45 - 03:00 +0200` at 23:45 UTC, with exit status 0, although 01:45 in Oslo was 00:45 UTC.
 
-**Cause.** An offset that stands only after the end is taken for the start's too. For an abbreviation such as `CEST`, `--tz` decides instead.
+**Cause.** An offset that stood only after the end was taken for the start's too.
 
-**What would fix it.** A `cell.Time` could keep the instant of its range's end. Import could then refuse a range if the stated zone changes its offset within it. Without `--tz`, only the neighbouring rows show the change.
+**Fix.** If the stated zone changes to that offset within the range, it gives the start. If no stated zone has the offset, and the clocks of any zone change to it within the range, import asks for `--tz`.
 
-**Test.** `TestTheOffsetOfAnEndDoesNotReachAcrossAChangeOfTheClocks` in `internal/importer` is expected to fail.
+**Test.** `TestTheOffsetOfAnEndDoesNotReachAcrossAChangeOfTheClocks` in `internal/importer`, and `TestAGeneratedSheetGivesItsSamplesOrNothing` in `internal/cli`.

@@ -87,6 +87,10 @@ func (p *Parser) date(cell string) (Time, error) {
 		}
 		t = t.At(clock)
 	}
+	if t.offsetOfEnd && dateSpelling().MatchString(end) {
+		until, err := p.date(end)
+		t.span, doubt = until.Written()-t.Written(), cmp.Or(doubt, err)
+	}
 	return t, doubt // comes last, since no other row can mend the other faults
 }
 
@@ -196,13 +200,16 @@ func (p *Parser) dateFields(m []string) (year, month, day int, err error) {
 	case len(first) == 4 && allDigits(first):
 		return atoi(first), cmp.Or(monthNumber(second), atoi(second)), atoi(third), nil
 	case len(first) == 2 && len(third) <= 2 && p.Told.DateOrder == YearFirst:
-		return 2000 + atoi(first), cmp.Or(monthNumber(second), atoi(second)), atoi(third), nil
+		year, err = fullYear(first)
+		return year, cmp.Or(monthNumber(second), atoi(second)), atoi(third), err
 	case len(third) == 2 && p.Told.DateOrder != "":
-		year = 2000 + atoi(third)
+		if year, err = fullYear(third); err != nil {
+			return 0, 0, 0, err
+		}
 	case len(third) == 4:
 		year = atoi(third)
 	default:
-		return 0, 0, 0, errors.New("has no four-digit year; if the year is of this century, " +
+		return 0, 0, 0, errors.New("has no four-digit year; if the year is from 1969 to 2050, " +
 			"say where it stands with --date-order dmy, --date-order mdy or --date-order ymd")
 	}
 	if !allDigits(first) {
@@ -228,6 +235,19 @@ func (p *Parser) dateFields(m []string) (year, month, day int, err error) {
 		return year, a, b, nil
 	}
 	return year, b, a, nil
+}
+
+var errCentury = errors.New("may be of this century or the last; write its year in full")
+
+// fullYear reads a year of two digits as POSIX does, but for those that a history and a forecast may both have.
+func fullYear(digits string) (int, error) {
+	switch year := atoi(digits); {
+	case year <= 50:
+		return 2000 + year, nil
+	case year >= 69:
+		return 1900 + year, nil
+	}
+	return 0, errCentury
 }
 
 // atoi is for fields that a pattern has shown to be a few digits. Others give 0.

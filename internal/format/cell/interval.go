@@ -2,9 +2,11 @@ package cell
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"strings"
 	"sync"
+	"time"
 )
 
 // cutInterval cuts "from - to" at a dash that can't be the sign of an offset. Any other cell has no end.
@@ -70,8 +72,72 @@ func parseStart(start, end string) (Time, error) {
 	}
 	if t.Local && t.Abbreviation == "" {
 		t = until
-		t.ofEnd = true
+		t.ofEnd, t.span = true, until.Written()-shown
+		t.offsetOfEnd = !until.Local && (to[atOffsetSign] != "" || strings.EqualFold(to[atZone], "GMT")) // UTC never changes
 	}
 	t.Millis = shown - t.Offset
 	return t, nil
 }
+
+// A RangeError says that the clocks of some zone change within a range that has only the offset of its end.
+type RangeError struct{ Zone *time.Location }
+
+func (e RangeError) Error() string {
+	return fmt.Sprintf("the range has an offset only after its end, and in %v the clocks change to that within it", e.Zone)
+}
+
+// startOfRange returns the instant of a start that has the offset of its end. Only a zone can say whether the offset
+// holds for both. If Location does not have it at the end, and the clocks of any other zone change to it, that is an error.
+func (z *Zone) startOfRange(t Time) (int64, error) {
+	if z.Location != nil {
+		_, at := z.at(t.Millis + t.span)
+		_, before := z.at(t.Millis + t.span - 1)
+		if start, ok := startBeforeChange(t, z.Location); ok || at == t.Offset || before == t.Offset {
+			return start, nil
+		}
+	}
+	for _, location := range changingZones()[t.Offset] {
+		if _, ok := startBeforeChange(t, location); ok {
+			return 0, RangeError{location}
+		}
+	}
+	return t.Millis, nil
+}
+
+// startBeforeChange returns the instant of a range's start in a zone, and whether that has another offset than its end.
+func startBeforeChange(t Time, location *time.Location) (start int64, ok bool) {
+	spans := []int64{t.span}
+	if t.span <= 0 { // the clocks go back, or the range runs past midnight
+		spans = append(spans, t.span+DayMillis)
+	}
+	z := Zone{Location: location}
+	start, _, err := z.instant(Time{Millis: t.Written(), Local: true})
+	for _, span := range spans {
+		end := t.Millis + span
+		change, _ := time.UnixMilli(end).In(location).ZoneBounds()
+		if _, offset := z.at(end); err != nil || offset != t.Offset || start == t.Millis || start >= change.UnixMilli() {
+			continue
+		}
+		// A range of the second pass, or a short one in a table that keeps winter time all year, is right as it is written.
+		if isAsWritten := span > 0 && (t.Millis >= change.UnixMilli() || span <= t.Millis-start); !isAsWritten {
+			return start, true
+		}
+	}
+	return t.Millis, false
+}
+
+// changingZones has a zone for each way in which the world's clocks change, by each of its two offsets.
+var changingZones = sync.OnceValue(func() map[int64][]*time.Location {
+	zones := make(map[int64][]*time.Location)
+	for name := range strings.FieldsSeq("Europe/Oslo Europe/London Europe/Helsinki Europe/Chisinau Atlantic/Azores " +
+		"America/New_York America/Chicago America/Denver America/Los_Angeles America/Anchorage America/Adak America/Halifax " +
+		"America/St_Johns America/Miquelon America/Nuuk America/Havana America/Santiago Pacific/Easter Africa/Cairo Africa/Casablanca " +
+		"Asia/Jerusalem Asia/Beirut Asia/Gaza Australia/Sydney Australia/Adelaide Australia/Lord_Howe Pacific/Norfolk Pacific/Auckland Pacific/Chatham") {
+		location, err := time.LoadLocation(name)
+		for month := time.March; err == nil && month <= time.July; month += 4 {
+			_, seconds := time.Date(2025, month, 1, 0, 0, 0, 0, location).Zone()
+			zones[int64(seconds)*1000] = append(zones[int64(seconds)*1000], location)
+		}
+	}
+	return zones
+})

@@ -22,6 +22,9 @@ type Time struct {
 	Abbreviation string
 	// ofEnd says that the Abbreviation is that of an interval's end, by when the clocks may have changed.
 	ofEnd bool
+	// offsetOfEnd says the same of the Offset. span is then how far the end's clock is ahead of the start's.
+	offsetOfEnd bool
+	span        int64
 }
 
 // Written returns what the clock showed, counted as if that were UTC.
@@ -160,8 +163,8 @@ func millis(t time.Time) int64 { return t.Add(time.Millisecond / 2).UnixMilli() 
 func IsTime(text string) bool {
 	for _, order := range []string{"", DayFirst, MonthFirst} {
 		p := Parser{Told: Dialect{DateOrder: order}, Known: Dialect{DateOrder: order}}
-		if _, err := p.Time(text); err == nil || errors.Is(err, ErrNoTime) {
-			return err == nil
+		if _, err := p.Time(text); err == nil || errors.Is(err, errCentury) || errors.Is(err, ErrNoTime) {
+			return !errors.Is(err, ErrNoTime)
 		}
 		if _, ok := packedDate(text); ok {
 			return true

@@ -13,7 +13,7 @@ type Zone struct {
 	// Location is nil for UTC.
 	Location *time.Location
 	// IntervalEnd says that local times end their intervals, so that the instant at which the clocks change
-	// belongs to the offset before it.
+	// may have the offset before it.
 	IntervalEnd bool
 
 	// The local times from one to the other have this offset, and are far from a change of the clocks.
@@ -28,12 +28,17 @@ func (z *Zone) Instant(t Time) (instant int64, repeated bool, err error) {
 		t.Abbreviation = ""
 	}
 	t.Abbreviation = inEnglish(t.Abbreviation)
+	if t.offsetOfEnd {
+		instant, err = z.startOfRange(t)
+		return instant, false, err
+	}
 	if z.IntervalEnd {
 		inside := t
 		inside.Millis--
-		// If there is no such time, the file may give the end by the new offset: 03:00 for the hour from 01:00.
+		// The file may also give the change by the new offset: 03:00 in spring, and in autumn a second 02:00.
 		if instant, repeated, err := z.instant(inside); err == nil {
-			return instant + 1, repeated, nil
+			_, isRepeatedItself, _ := z.instant(t)
+			return instant + 1, repeated || isRepeatedItself, nil
 		}
 	}
 	return z.instant(t)

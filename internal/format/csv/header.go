@@ -35,7 +35,7 @@ type header struct {
 // A HeaderError says that the file does not show which line is its header.
 type HeaderError struct {
 	reason string
-	// Lines has the lines that may be the header. If there are none, Names proposes names for the columns.
+	// Lines has the lines that may be the header. If the file has none, Names proposes names for the columns.
 	Lines []int
 	Names []string
 }
@@ -75,14 +75,20 @@ func findHeader(head []byte, o Options) (header, error) {
 	if len(candidates) > 1 {
 		ambiguity := &HeaderError{reason: fmt.Sprintf("lines %d and %d may each be the header", h.line, candidates[1].line)}
 		for _, candidate := range slices.Backward(candidates) {
-			ambiguity.Lines = append(ambiguity.Lines, candidate.line)
+			if !s.hasRowsAbove(candidate) {
+				ambiguity.Lines = append(ambiguity.Lines, candidate.line)
+			}
 		}
 		return header{}, ambiguity
 	}
 	// One row of facts may stand in a title. More may be a table, as may one that fits the header.
 	if rows := slices.DeleteFunc(slices.Clone(s.lines[:h.line-1]), func(line header) bool { return !isTimedRow(line.names) }); len(rows) > 1 || len(rows) == 1 && h.fits(rows[0].names) {
-		return header{}, &HeaderError{Lines: []int{h.line}, reason: fmt.Sprintf("line %d has a time and a number, and so may be of "+
-			"another table than the header in line %d; if so, save each table as a file of its own", rows[0].line, h.line)}
+		doubt := &HeaderError{reason: fmt.Sprintf("line %d has a time and a number, and so may be of another table than the header "+
+			"in line %d; if so, save each table as a file of its own, and if not, give --header-line %[2]d", rows[0].line, h.line)}
+		if !s.hasRowsAbove(h) {
+			doubt.Lines = []int{h.line}
+		}
+		return header{}, doubt
 	}
 	return s.withTitle(h), nil
 }
@@ -181,6 +187,27 @@ func (s splitting) rowsBelow(h header) (rows []header) {
 	return rows
 }
 
+// hasRowsAbove reports whether taking h for the header would turn readings into a title: a line above it is spelt as
+// its first row is, or several begin with a time, unlike lines of facts.
+func (s splitting) hasRowsAbove(h header) bool {
+	isAlike := func(a, b string) bool {
+		return a == "" || b == "" || cell.IsNumber(a) == cell.IsNumber(b) && hasDate([]string{a}) == hasDate([]string{b}) &&
+			strings.Count(a, ":") == strings.Count(b, ":")
+	}
+	below, beginWithTime := s.rowsBelow(h), 0
+	for _, line := range s.lines[:h.line-1] {
+		if !isTimedRow(line.names) {
+			continue
+		} else if cell.IsTime(line.names[0]) {
+			beginWithTime++
+		}
+		if beginWithTime > 1 || len(below) > 0 && slices.EqualFunc(line.names, below[0].names, isAlike) {
+			return true
+		}
+	}
+	return false
+}
+
 // fits reports whether h has a name for each cell of a row but the first, which pandas leaves without one,
 // and whether the row has a cell for each name.
 func (h header) fits(row []string) bool {
@@ -222,7 +249,7 @@ func splitLines(head []byte, delimiter rune) (lines []header) {
 		}
 		h.line++
 		h.bytes += len(line)
-		cells := newCellReader(line, delimiter)
+		cells := newCellReader(withoutMarks(line), delimiter)
 		cells.LazyQuotes = true
 		h.names, _ = cells.Read() // a line that can't be read has no names
 		for i, name := range h.names {

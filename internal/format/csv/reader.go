@@ -3,6 +3,7 @@ package csv
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -51,12 +52,11 @@ func (o Options) Validate() error {
 }
 
 func (o Options) decoder() (transform.Transformer, error) {
-	if o.Encoding == "" {
-		return unicode.BOMOverride(transform.Nop), nil
-	}
-	encoding, err := htmlindex.Get(o.Encoding)
+	encoding, err := htmlindex.Get(cmp.Or(o.Encoding, "utf-8"))
 	if err != nil {
 		return nil, fmt.Errorf("--encoding %q is unknown; try windows-1252 or utf-16le", o.Encoding)
+	} else if encoding == unicode.UTF8 { // whose decoder would make all the letters of another encoding alike
+		return unicode.BOMOverride(transform.Nop), nil
 	}
 	return unicode.BOMOverride(encoding.NewDecoder()), nil
 }
@@ -136,6 +136,7 @@ func (t *Table) Next() (table.Block, error) {
 	t.rest = text.Bytes()[end:]
 	t.line += int64(bytes.Count(rows, []byte("\n")))
 	return func() (*table.Batch, error) {
+		rows := withoutMarks(rows)
 		batch, err := t.header.split(rows, before, false)
 		// Excel's ="007" and unquoted JSON have quotes in cells that are not quoted themselves.
 		if errors.Is(err, csv.ErrBareQuote) {
@@ -143,6 +144,15 @@ func (t *Table) Next() (table.Block, error) {
 		}
 		return batch, err
 	}, nil
+}
+
+// withoutMarks removes the byte-order marks that begin lines, as they do where files were joined.
+func withoutMarks(lines []byte) []byte {
+	mark := []byte("\ufeff")
+	if !bytes.Contains(lines, mark) {
+		return lines
+	}
+	return bytes.ReplaceAll(bytes.TrimPrefix(lines, mark), append([]byte("\n"), mark...), []byte("\n"))
 }
 
 // endOfRows returns the length of text up to its last line feed outside quotes.
@@ -185,7 +195,10 @@ func (h header) split(rows []byte, before int64, lazyQuotes bool) (*table.Batch,
 			}
 			cells[i] = clean(text)
 		}
-		if blank(cells) || h.annotated && isAnnotation(cells) || slices.EqualFunc(cells, h.names, strings.EqualFold) {
+		if blank(cells) || h.annotated && isAnnotation(cells) {
+			continue
+		} else if slices.EqualFunc(cells, h.names, strings.EqualFold) {
+			batch.HeaderLines = append(batch.HeaderLines, before+int64(line))
 			continue
 		}
 		numbers.add(h, cells, before+int64(line))

@@ -55,6 +55,8 @@ type Batch struct {
 	Columns []Vector
 	// Lines has each row's line in a CSV file, or its number in any other, counted from 1.
 	Lines []int64
+	// HeaderLines has the lines among them that repeat the header, and so are no rows.
+	HeaderLines []int64
 	// Faults has an error for each row that has too many cells or too few.
 	Faults map[int]error
 	// Beyond has, for each row with too many cells, those that are past the last column and not empty.

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"math"
 	"math/big"
 	"strconv"
 	"strings"
@@ -85,6 +86,12 @@ func (v *Vector) Stored(f float64) float64 {
 		return f
 	}
 	return v.narrow(f)
+}
+
+// IsRounded reports whether a cell of a Vector of Float is so large that the column stores its next whole number alike.
+func (v *Vector) IsRounded(row int) bool {
+	size := math.Abs(v.Floats[row])
+	return v.decimals[row] == nil && (size >= 1<<53 || v.narrow != nil && size == math.Trunc(size) && v.narrow(size+1) != size+1)
 }
 
 // AppendInteger adds a cell to a Vector of Integer or of times.

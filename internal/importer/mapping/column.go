@@ -226,6 +226,8 @@ func (c *column) classify() content {
 	return text
 }
 
+func (c *column) holdsReadings() bool { return c.role == Reading || c.role == Clock }
+
 func (c *column) isNumeric() bool { return c.isWhole() || c.content() == fraction }
 func (c *column) isWhole() bool   { return c.content() == whole || c.content() == code }
 

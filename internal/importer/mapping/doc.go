@@ -3,11 +3,13 @@
 // It follows one rule: the header and the user's [Options] decide the role of every column, and cells can only refuse.
 // A part of a table is therefore read as the whole is, or not at all.
 //
-// The work has three steps:
+// The work has four steps:
 //
 //  1. assignRoles gives each column its role, from a [Statement] or from one of the reserved names in names.go.
 //  2. The first rows show how the times are spelt, and may contradict a role that the user has not stated.
 //  3. A [Reader] maps all rows by the resulting layout, on several cores, and refuses any that do not fit.
+//  4. Each number in the columns of readings is accounted for, whatever has read its row: see account.go and [bodyWatch].
+//     Package importer then spells each local time back, and compares the steps beside a change of the clocks.
 //
 // A refusal that a flag can settle is a [Question], which lists the flags for each way to read the table. The types of
 // cells are used to word questions and to write a [Draft]. They never change what is saved.

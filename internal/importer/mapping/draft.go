@@ -3,6 +3,7 @@ package mapping
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
@@ -38,6 +39,9 @@ func NewDraft(source table.Source, stated, guessed Options) (Draft, error) {
 		f.Zone = cmp.Or(likelyZone(strings.Join(texts, " ")), likelyZone(title), "UTC")
 	}
 	if _, ok := f.Labels[TitleLabel]; !ok && title != "" && f.Title == "" {
+		if !guessed.isDecoded(title) {
+			return Draft{}, askAboutTitlesEncoding(title)
+		}
 		f.Title = quoteTitle(title)
 	}
 	for _, c := range l.times.all() {
@@ -53,12 +57,6 @@ func NewDraft(source table.Source, stated, guessed Options) (Draft, error) {
 	if f.DateOrder = cmp.Or(f.DateOrder, shown.DateOrder); f.Decimal == "" && (shown.Decimal == "," || !prefersPoint(l.schema)) {
 		f.Decimal = shown.Decimal
 	}
-	givenTexts := given.texts()
-	for key, text := range f.texts() {
-		if *text != *givenTexts[key] {
-			*text = guessMark + " " + *text
-		}
-	}
 	for _, c := range l.columns {
 		role := l.draftedRole(c)
 		if c == l.allLabels || c == l.stale || c.unnamed && len(c.sample) == 0 {
@@ -71,6 +69,7 @@ func NewDraft(source table.Source, stated, guessed Options) (Draft, error) {
 		}
 		f.Columns = append(f.Columns, columnRole{c.header, role})
 	}
+	f.markGuesses(given)
 	var d Draft
 	if d.Text, err = marshal(f); err != nil {
 		return d, err
@@ -143,11 +142,11 @@ func (l *layout) draftedRole(c *column) string {
 func fileOf(o Options) *file {
 	chosen := func(choice string) string { return strings.TrimPrefix(choice, Fail) }
 	f := &file{
-		Title: o.Title, Labels: maps.Clone(o.Labels), RepeatedHour: chosen(o.RepeatedHour), IntervalEnd: o.IntervalEnd, AfterDash: o.AfterDash,
-		PeriodsFromZero: o.PeriodsFromZero, PeriodsByClock: o.PeriodsByClock, ClockDigits: o.ClockDigits,
-		Absent: o.Absent, SkipUntimed: o.SkipUntimed, Duplicates: chosen(o.Duplicates),
+		Title: o.Title, Labels: maps.Clone(o.Labels), RepeatedHour: chosen(o.RepeatedHour), IntervalEnd: scalarOf(o.IntervalEnd), AfterDash: o.AfterDash,
+		PeriodsFromZero: scalarOf(o.PeriodsFromZero), PeriodsByClock: scalarOf(o.PeriodsByClock), ClockDigits: scalarOf(o.ClockDigits),
+		Absent: slices.Clone(o.Absent), SkipUntimed: scalarOf(o.SkipUntimed), Duplicates: chosen(o.Duplicates),
 		Decimal: o.Dialect.Decimal, DateOrder: o.Dialect.DateOrder, TimeUnit: o.Dialect.TimeUnit,
-		Encoding: o.CSV.Encoding, Header: o.CSV.Header, HeaderLine: o.CSV.HeaderLine,
+		Encoding: o.CSV.Encoding, Header: slices.Clone(o.CSV.Header), HeaderLine: scalarOf(o.CSV.HeaderLine),
 	}
 	if o.RepeatedHour == Unbroken {
 		f.RepeatedHour = ByRows

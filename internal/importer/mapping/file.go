@@ -16,32 +16,60 @@ import (
 	"kestrelgrid.example/sluice/internal/format/csv"
 )
 
-// guessMark begins each value of a draft that the user has yet to confirm.
-const guessMark = "?"
-
 // A file is a mapping file. Its keys are the names of flags.
 type file struct {
 	Title           string            `json:"title,omitempty"`
 	Zone            string            `json:"zone"`
 	RepeatedHour    string            `json:"repeated_hour,omitempty"`
-	IntervalEnd     bool              `json:"interval_end,omitempty"`
+	IntervalEnd     scalar            `json:"interval_end,omitempty"`
 	AfterDash       string            `json:"after_dash,omitempty"`
 	Period          string            `json:"period,omitempty"`
-	PeriodsFromZero bool              `json:"periods_from_zero,omitempty"`
-	PeriodsByClock  bool              `json:"periods_by_clock,omitempty"`
-	ClockDigits     int               `json:"clock_digits,omitempty"`
+	PeriodsFromZero scalar            `json:"periods_from_zero,omitempty"`
+	PeriodsByClock  scalar            `json:"periods_by_clock,omitempty"`
+	ClockDigits     scalar            `json:"clock_digits,omitempty"`
 	DayStart        string            `json:"day_start,omitempty"`
 	DateOrder       string            `json:"date_order,omitempty"`
 	TimeUnit        string            `json:"time_unit,omitempty"`
 	Decimal         string            `json:"decimal,omitempty"`
 	Absent          []string          `json:"absent,omitempty"`
-	SkipUntimed     bool              `json:"skip_untimed,omitempty"`
+	SkipUntimed     scalar            `json:"skip_untimed,omitempty"`
 	Duplicates      string            `json:"duplicates,omitempty"`
 	Encoding        string            `json:"encoding,omitempty"`
 	Header          []string          `json:"header,omitempty"`
-	HeaderLine      int               `json:"header_line,omitempty"`
+	HeaderLine      scalar            `json:"header_line,omitempty"`
 	Labels          map[string]string `json:"labels,omitempty"`
 	Columns         columnRoles       `json:"columns"`
+}
+
+// A scalar is the text of a boolean or a number. In JSON it may stand in quotes, so that a draft can mark it.
+type scalar string
+
+// scalarOf returns "" for the zero value.
+func scalarOf[T bool | int](v T) scalar {
+	if v == *new(T) {
+		return ""
+	}
+	return scalar(fmt.Sprint(v))
+}
+
+func (s scalar) MarshalJSON() ([]byte, error) {
+	if json.Valid([]byte(s)) {
+		return []byte(s), nil
+	}
+	return marshal(string(s))
+}
+
+func (s *scalar) UnmarshalJSON(text []byte) error {
+	*s = scalar(strings.Trim(string(text), `"`))
+	return nil
+}
+
+// parse sets a *bool or an *int, unless s is empty.
+func (s scalar) parse(key string, to any) error {
+	if s != "" && json.Unmarshal([]byte(s), to) != nil {
+		return fmt.Errorf("%q can't be %.40s", key, s)
+	}
+	return nil
 }
 
 // columnRoles is a JSON object from headers to roles that keeps its order.
@@ -91,35 +119,6 @@ func marshal(v any) ([]byte, error) {
 	return text.Bytes(), err
 }
 
-// texts returns the settings that a draft may mark as guesses, by their keys.
-func (f *file) texts() map[string]*string {
-	return map[string]*string{
-		"title": &f.Title, "zone": &f.Zone, "repeated_hour": &f.RepeatedHour, "after_dash": &f.AfterDash, "period": &f.Period,
-		"day_start": &f.DayStart, "date_order": &f.DateOrder, "time_unit": &f.TimeUnit, "decimal": &f.Decimal,
-		"duplicates": &f.Duplicates, "encoding": &f.Encoding,
-	}
-}
-
-// removeMarks turns each guess into a statement, and returns the keys that had one.
-func (f *file) removeMarks() (keys []string) {
-	remove := func(key string, text *string) {
-		if rest, ok := strings.CutPrefix(strings.TrimSpace(*text), guessMark); ok {
-			*text, keys = strings.TrimSpace(rest), append(keys, fmt.Sprintf("%.60q", key))
-		}
-	}
-	settings := f.texts()
-	for _, key := range slices.Sorted(maps.Keys(settings)) {
-		remove(key, settings[key])
-	}
-	for i := range f.Columns {
-		remove(f.Columns[i].header, &f.Columns[i].role)
-	}
-	return keys
-}
-
-// ErrGuesses is wrapped by the error for a mapping file that is still a draft.
-var ErrGuesses = errors.New(`it has guesses; check each, and remove its "` + guessMark + `"`)
-
 // ParseFile reads a mapping file.
 func ParseFile(text []byte) (Options, error) {
 	var f file
@@ -141,11 +140,17 @@ func ParseFile(text []byte) (Options, error) {
 
 func (f *file) options() (o Options, err error) {
 	o = Options{
-		FromFile: true, Title: f.Title, Labels: f.Labels, RepeatedHour: f.RepeatedHour, IntervalEnd: f.IntervalEnd, AfterDash: f.AfterDash,
-		PeriodsFromZero: f.PeriodsFromZero, PeriodsByClock: f.PeriodsByClock, ClockDigits: f.ClockDigits,
-		Absent: f.Absent, SkipUntimed: f.SkipUntimed, Duplicates: f.Duplicates, IsFeedsRepeatedHour: true,
+		FromFile: true, Title: f.Title, Labels: f.Labels, RepeatedHour: f.RepeatedHour, AfterDash: f.AfterDash,
+		Absent: f.Absent, Duplicates: f.Duplicates, IsFeedsRepeatedHour: true,
 		Dialect: cell.Dialect{Decimal: f.Decimal, DateOrder: f.DateOrder, TimeUnit: f.TimeUnit},
-		CSV:     csv.Options{Encoding: f.Encoding, Header: f.Header, HeaderLine: f.HeaderLine},
+		CSV:     csv.Options{Encoding: f.Encoding, Header: f.Header},
+	}
+	if err := cmp.Or(
+		f.IntervalEnd.parse("interval_end", &o.IntervalEnd), f.SkipUntimed.parse("skip_untimed", &o.SkipUntimed),
+		f.PeriodsFromZero.parse("periods_from_zero", &o.PeriodsFromZero), f.PeriodsByClock.parse("periods_by_clock", &o.PeriodsByClock),
+		f.ClockDigits.parse("clock_digits", &o.ClockDigits), f.HeaderLine.parse("header_line", &o.CSV.HeaderLine),
+	); err != nil {
+		return o, err
 	}
 	if o.Zone, err = ParseZone(f.Zone); err != nil || f.Zone == "" {
 		return o, errors.New(`"zone" must name the zone of the times, such as "Europe/Oslo" or "UTC"`)
@@ -168,7 +173,7 @@ func (f *file) options() (o Options, err error) {
 		}
 		o.Columns = append(o.Columns, s)
 	}
-	if _, _, err := parseTitlePattern(o.Title); err != nil {
+	if _, err := parseTitlePattern(o.Title); err != nil {
 		return o, err
 	}
 	return o, o.Validate()

@@ -5,11 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"unicode/utf8"
 
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -108,10 +109,14 @@ func (m *mapper) gatherLabels(row int) error {
 	}
 	for _, c := range m.labels {
 		value := m.text(c, row)
-		if !utf8.ValidString(value) {
+		switch {
+		case !m.isDecoded(value):
 			return table.ErrNotUTF8
-		} else if value == "" && m.needsValue(c) {
+		case value == "" && m.needsValue(c):
 			return m.askAboutEmptyLabel(c)
+		case m.isRoundedID(c, row):
+			return fmt.Errorf("the label %s has %.40q, which has lost digits as a floating-point number, "+
+				"and so may stand for several ids; save the column as text", list(c), value)
 		}
 		switch inJSON := m.label(c.name); {
 		case inJSON != "" && (value == "" || value == strings.TrimSpace(inJSON)): // a copy, and less exact
@@ -142,6 +147,18 @@ func (m *mapper) gatherLabels(row int) error {
 		m.keyCache.keepsSome.Store(true)
 	}
 	return nil
+}
+
+// roundedID matches what a spreadsheet makes of a number with 12 digits or more.
+var roundedID = regexp.MustCompile(`^[1-9]([.,]\d+)?[eE]\+(1[1-9]|[2-9]\d)$`)
+
+// isRoundedID reports whether a label's cell has too few digits to tell it from its neighbours.
+func (m *mapper) isRoundedID(c *column, row int) bool {
+	vector := &m.batch.Columns[c.index]
+	if vector.Kind == table.Float && !vector.IsNull(row) {
+		return vector.IsRounded(row) && !math.IsInf(vector.Floats[row], 0)
+	}
+	return !m.spellsOutSeries && m.allLabels == nil && roundedID.MatchString(m.text(c, row)) // a bucket's bound may be 1e+12
 }
 
 // needsValue reports whether an empty cell of a label may be a merged one. Programs that write typed tables,

@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -57,17 +58,30 @@ func newLayout(schema table.Schema, first head, isWhole bool, o Options) (l *lay
 		return nil, err
 	}
 	if _, isSettled := o.Labels[TitleLabel]; !isSettled && o.Title != anyText && l.allLabels == nil {
-		l.unsaved = strings.ToValidUTF8(strings.Join(l.findUnsaved(first, unitRows), ", "), "?")
+		l.unsaved = strings.Join(l.findUnsaved(first, unitRows), ", ")
 	}
 	if err := l.learnSpelling(first); err != nil {
 		return nil, err
 	}
-	for _, text := range o.Absent {
-		if number, err := (&cell.Parser{PreferPoint: true}).Number(text); err == nil {
+	l.readAbsentNumbers()
+	return l, nil
+}
+
+// readAbsentNumbers reads Options.Absent with the table's decimal mark, and what does not fit that with its own.
+func (l *layout) readAbsentNumbers() {
+	if l.Absent == nil {
+		return
+	}
+	known := cell.Dialect{Decimal: cmp.Or(l.Dialect.Decimal, l.shownDialect().Decimal)}
+	for _, text := range l.Absent {
+		number, err := (&cell.Parser{Known: known, PreferPoint: prefersPoint(l.schema)}).Number(text)
+		if err != nil {
+			number, err = new(cell.Parser).Number(text)
+		}
+		if err == nil {
 			l.absentNumbers = append(l.absentNumbers, number)
 		}
 	}
-	return l, nil
 }
 
 func (l *layout) isCSV() bool { return l.schema.Delimiter != 0 }
@@ -87,10 +101,10 @@ func (l *layout) describe() (notes []string) {
 		roles += "; labels from " + list(labels...)
 	}
 	notes = append(notes, roles)
-	switch c := l.times.clock; {
+	switch {
 	case l.Period != 0:
 		notes = append(notes, "each sample is at the start of its period")
-	case c != nil && c.isWhole() && l.times.packedDigits == 0, slices.ContainsFunc(l.slots, slot.isBareHour):
+	case l.hasBareHours():
 		notes = append(notes, "hour 1 is read as 01:00; with --period 1h it would start at midnight")
 	}
 	if respelt := filter(l.namedColumns(), func(c *column) bool { return c.name != c.header }); respelt != nil {
@@ -100,6 +114,12 @@ func (l *layout) describe() (notes []string) {
 		notes = append(notes, fmt.Sprintf("the columns %s are not read; --value-column or --label-column reads one", list(left...)))
 	}
 	return notes
+}
+
+// hasBareHours reports whether numbers like 17 are read as times of day.
+func (l *layout) hasBareHours() bool {
+	c := l.times.clock
+	return l.Period == 0 && (c != nil && c.isWhole() && l.times.packedDigits == 0 || slices.ContainsFunc(l.slots, slot.isBareHour))
 }
 
 // namedColumns returns the columns whose label or series has the header as its name, in some letter case.

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/csv"
@@ -178,6 +180,11 @@ func (o Options) drops(name string) bool {
 
 func (o Options) isAbsent(text string) bool {
 	return cell.IsAbsent(text) || slices.Contains(o.Absent, text)
+}
+
+// isDecoded reports whether text is UTF-8, and has lost no letter to a wrong encoding.
+func (o Options) isDecoded(text string) bool {
+	return utf8.ValidString(text) && (o.CSV.Encoding == "" || !strings.ContainsRune(text, utf8.RuneError))
 }
 
 func (o Options) firstPeriod() int {

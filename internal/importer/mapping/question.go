@@ -302,6 +302,25 @@ func AskForDayStart(reason string, start time.Duration) error {
 	}}
 }
 
+// CheckDayStart asks about a reading, at some place, for the very time of DayStart. It is saved as the first of its day,
+// but an interval that ends then is the last. isFirst and isLast say where the order of a day's readings has it, if anywhere.
+func (o Options) CheckDayStart(place string, isFirst, isLast bool) error {
+	start := *o.DayStart
+	isInDoubt := isLast && (o.IntervalEnd || start != 0) || o.IntervalEnd && start != 0 && !isFirst
+	if !isInDoubt {
+		return nil
+	}
+	clock := formatClock(start)
+	q := &Question{
+		Reason:  fmt.Sprintf("%s: the time %s may end its day, and %s %s makes it begin that day", place, clock, dayStartFlag, clock),
+		Choices: []Choice{{clock + " as the end of the day, and so on the next date", []string{dayStartFlag, formatClock(start + time.Minute)}}},
+	}
+	if start != 0 {
+		q.Choices = append(q.Choices, Choice{clock + " on its row's date", []string{dayStartFlag, formatClock(start - time.Minute)}})
+	}
+	return q
+}
+
 var plainWord = regexp.MustCompile(`^[\pL\pN_.:/-][\pL\pN_.:/=,+@-]*$`)
 
 // ShellLine joins words so that they can be pasted into a shell.

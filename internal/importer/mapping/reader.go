@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,9 @@ type Reader struct {
 	heading      *skippedRow
 	hasTimedRows bool
 	// footer has the rows from heading on that may say whose the readings are.
-	footer []string
+	footer   []string
+	body     bodyWatch
+	longDays longDays
 }
 
 // A blockJob maps one block.
@@ -179,11 +182,17 @@ func (r *Reader) Next(ctx context.Context) (*Samples, error) {
 	if r.firstUntimed == nil && j.samples.Untimed > 0 {
 		r.firstUntimed = r.locate(j.batch, r.counts.Rows, j.samples.firstUntimed)
 	}
+	if at := r.body.add(j.samples); at != nil {
+		return nil, fmt.Errorf("%s: %w", Place("", at.line, r.IsCSV()), at.fault)
+	}
 	if err := r.checkHeadings(j.samples); err != nil {
 		return nil, err
 	}
 	for i := range r.unproven {
 		r.unproven[i].add(j.batch)
+	}
+	for day, periods := range j.samples.longDays {
+		r.longDays.add(day, periods)
 	}
 	r.counts.Add(j.samples.Counts)
 	return j.samples, nil
@@ -200,7 +209,7 @@ func (r *Reader) end(err error) error {
 	if doubts := r.layout.unprovenDoubts(r.unproven); doubts != nil {
 		return r.layout.askAboutRoles(doubts)
 	}
-	return err
+	return cmp.Or(r.longDays.check(r.layout.Options), err)
 }
 
 // lookAhead learns from later rows until one settles the doubt. In a pipe it sees only those in memory.
@@ -259,8 +268,10 @@ func (r *Reader) IsCSV() bool { return r.layout.isCSV() }
 // KeepsSomeSeries reports whether Options.Labels have given some series so far no label that it lacked.
 func (r *Reader) KeepsSomeSeries() bool { return r.keyCache.keepsSome.Load() }
 
-// HasClocks reports whether the table writes its times as dates and times of day, and not as Unix times.
-func (r *Reader) HasClocks() bool { return !r.layout.times.isUnix || r.layout.times.clock != nil }
+// HasClocks reports whether each row has a date and a time of day, and neither a Unix time nor a whole day.
+func (r *Reader) HasClocks() bool {
+	return r.layout.slots == nil && (!r.layout.times.isUnix || r.layout.times.clock != nil)
+}
 
 // Notes tells what the rows so far were taken to mean, where a person might have meant otherwise.
 func (r *Reader) Notes() []string {

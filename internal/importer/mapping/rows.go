@@ -23,6 +23,8 @@ type Sample struct {
 	Series int32
 	// Offset is how far ahead of UTC the row writes the time, in minutes.
 	Offset int16
+	// Local says that the row names no offset, so that Options.Zone has given it one.
+	Local bool
 	// Repeated says that the clocks show the row's time twice, and that Time is the first.
 	Repeated bool
 	// Absent is set only with Repeated, since there an empty cell holds a place in the order of rows.
@@ -41,7 +43,11 @@ type Samples struct {
 	// firstUntimed says why the first of the Untimed rows has no time.
 	firstUntimed error
 	// skipped has the Untimed rows.
-	skipped []skippedRow
+	skipped       []skippedRow
+	interruptions []interruption
+	// sums has one for each column of readings.
+	sums     []float64
+	longDays longDays
 	// firstTimed and lastTimed are the lines of rows with a time, or 0 if there is none.
 	firstTimed, lastTimed int64
 }
@@ -72,6 +78,8 @@ type mapper struct {
 	parser   cell.Parser
 	zone     cell.Zone
 	out      Samples
+	// headerLines has the repeats of the header that are yet to come.
+	headerLines []int64
 
 	// Rows often repeat the time or the labels of the one before.
 	lastTimeText, lastClockText string
@@ -104,12 +112,18 @@ func (e rowError) Unwrap() error { return e.error }
 // after an ambiguous cell, since a later one may settle it, and returns that error last.
 func (r *Reader) mapBatch(batch *table.Batch, parser cell.Parser) (_ *Samples, _ cell.Dialect, err error) {
 	m := newMapper(r.layout, batch, parser)
-	m.keyCache = &r.keyCache
-	m.out = Samples{List: make([]Sample, 0, len(batch.Lines)*len(m.values))}
+	m.keyCache, m.headerLines = &r.keyCache, batch.HeaderLines
+	m.out = Samples{List: make([]Sample, 0, len(batch.Lines)*len(m.values)), sums: make([]float64, len(m.values))}
 	m.out.Rows = int64(len(batch.Lines))
 	var doubt error
-	for row := range batch.Lines {
-		switch err := m.mapRow(row); {
+	for row, line := range batch.Lines {
+		m.noteHeaders(line)
+		before := len(m.out.List)
+		err := m.mapRow(row)
+		if err == nil {
+			err = m.accountFor(row, m.out.List[before:])
+		}
+		switch {
 		case err == nil:
 		case !cell.IsAmbiguity(err):
 			return nil, m.parser.Known, rowError{err, row}
@@ -117,6 +131,7 @@ func (r *Reader) mapBatch(batch *table.Batch, parser cell.Parser) (_ *Samples, _
 			doubt = rowError{err, row}
 		}
 	}
+	m.noteHeaders(math.MaxInt64)
 	return &m.out, m.parser.Known, doubt
 }
 
@@ -167,7 +182,9 @@ func (m *mapper) mapRow(row int) error {
 		case zoneErr != nil:
 			return zoneErr
 		default:
-			m.out.List = append(m.out.List, s)
+			if m.out.List = append(m.out.List, s); !s.Absent && !math.IsNaN(s.Value) {
+				m.out.sums[i] += s.Value
+			}
 		}
 	}
 	return doubt
@@ -205,7 +222,7 @@ func (m *mapper) setTime(s *Sample, t cell.Time) (err error) {
 	} else {
 		s.Time, s.Repeated, err = m.instant(t)
 	}
-	s.Offset = int16((t.Written() - s.Time) / minuteMillis)
+	s.Offset, s.Local = int16((t.Written()-s.Time)/minuteMillis), t.Local && m.Zone != nil
 	return err
 }
 
@@ -239,9 +256,7 @@ func (m *mapper) value(c *column, row int) (v float64, absent bool, err error) {
 	default:
 		v, absent, err = m.parseValue(c, vector.Text(row))
 	}
-	for _, marker := range m.absentNumbers {
-		absent = absent || err == nil && (v == vector.Stored(marker) || math.IsNaN(v) && math.IsNaN(marker))
-	}
+	absent = absent || err == nil && m.isAbsentNumber(vector, v)
 	// An export has no absent samples, so a null in pandas's copy of one was a NaN.
 	if absent && m.schema.FromPandas && m.allLabels != nil && c.words.isValue() {
 		v, absent = math.Float64frombits(series.PlainNaN), false
@@ -262,6 +277,16 @@ func (m *mapper) value(c *column, row int) (v float64, absent bool, err error) {
 	default:
 		return 0, false, fmt.Errorf("%s %.40q is neither true nor false", table.Stale, flag)
 	}
+}
+
+// isAbsentNumber reports whether Options.Absent has a value of a vector, in any spelling.
+func (l *layout) isAbsentNumber(vector *table.Vector, v float64) bool {
+	for _, marker := range l.absentNumbers {
+		if v == vector.Stored(marker) || math.IsNaN(v) && math.IsNaN(marker) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *mapper) parseValue(c *column, text string) (v float64, absent bool, err error) {
@@ -316,7 +341,7 @@ func (m *mapper) askAboutValue(c *column, text string, cause error) error {
 	}
 	if _, isBoolean := parseBoolean(text); isBoolean {
 		q.Choices = m.choicesFor(mix{Reading: {c}})
-	} else if !strings.ContainsAny(text, "123456789") || strings.HasPrefix(text, "#") {
+	} else if !hasDigit(text) || strings.HasPrefix(text, "#") {
 		q.Choices = append(q.Choices, Choice{fmt.Sprintf("%.40q for no reading", text), []string{"--absent", text}})
 	}
 	if !c.stated && len(m.values) > 1 && !c.most(cell.IsNumber) {

@@ -242,8 +242,13 @@ func (m *mapper) startOfPeriod(day cell.Time, n int) (cell.Time, error) {
 	next, _, nextErr := m.firstInstant(day)
 	start := midnight + int64(n-1)*m.Period.Milliseconds()
 	if err == nil && nextErr == nil && start >= next {
-		err = fmt.Errorf("the day has no period %d; if the clocks go back on it, "+
-			"name the zone as in --tz Europe/London", n)
+		q := &Question{Reason: fmt.Sprintf("the day has no period %d; if the clocks go back on it, name the zone as in --tz Europe/London", n)}
+		if err = q; start < midnight+cell.DayMillis { // they go forward
+			q.Choices = []Choice{periodsByClock}
+		}
+	}
+	if next-midnight > cell.DayMillis {
+		m.out.longDays.add(day.Written()-cell.DayMillis, periodRange{n, n})
 	}
 	return cell.Time{Millis: start, Offset: offset}, cmp.Or(err, nextErr)
 }

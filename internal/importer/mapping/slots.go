@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -220,7 +221,22 @@ func (l *layout) checkSlotOrder() error {
 	for i, s := range l.slots {
 		l.slots[i].clock.Millis = l.inDay(s.clock.Millis)
 	}
-	return nil
+	return l.checkFirstSlot()
+}
+
+// checkFirstSlot asks about a column for the very time at which the day begins, unless the order of the columns shows that it does so.
+func (l *layout) checkFirstSlot() error {
+	at := slices.IndexFunc(l.slots, func(s slot) bool { return l.DayStart != nil && s.clock.Millis == l.DayStart.Milliseconds() })
+	if at < 0 {
+		return nil
+	}
+	isInOrder := func(slots []slot) bool {
+		earlier := func(a, b slot) int { return cmp.Compare(a.clock.Millis, b.clock.Millis) }
+		return len(slots) > 2 && (slices.IsSortedFunc(slots, earlier) || slices.IsSortedFunc(slots, func(a, b slot) int { return earlier(b, a) }))
+	}
+	asEnd := slices.Clone(l.slots)
+	asEnd[at].clock.Millis += cell.DayMillis
+	return l.CheckDayStart("the column "+list(l.values[at]), isInOrder(l.slots), isInOrder(asEnd))
 }
 
 // numberPeriods takes names for the numbers of periods. Names that are too large for that, or that are spelt like 0030,
@@ -276,13 +292,14 @@ func (l *layout) addPeriod(n int) {
 }
 
 // numberRanges takes names like 0-1, 0-30 or 0030-0100 for the periods that they span. It tries hours, minutes, and both
-// together, and goes on if all that give each range the length of a period agree.
+// together, and goes on if all that give each range the length of a period agree. Only minutes count the time since midnight.
 func (l *layout) numberRanges(names []slotName) error {
 	length := max(int(l.Period/time.Minute), 1)
 	inHours := func(n slotName) (int, bool) { return 60 * n.number(), len(n.digits) <= 2 }
 	inMinutes := func(n slotName) (int, bool) { return n.number(), n.digits == strconv.Itoa(n.number()) }
 	var found []int
-	for _, minutesOf := range []func(slotName) (int, bool){inHours, inMinutes, slotName.packedMinutes} {
+	areClocks := false
+	for i, minutesOf := range []func(slotName) (int, bool){inMinutes, inHours, slotName.packedMinutes} {
 		var periods []int
 		for _, n := range names {
 			from, fromOK := minutesOf(n)
@@ -294,12 +311,14 @@ func (l *layout) numberRanges(names []slotName) error {
 		if len(periods) == len(names) && found != nil && !slices.Equal(found, periods) {
 			return fmt.Errorf("the columns %s may count minutes, or hours and minutes; write their times like 00:30", list(l.values...))
 		} else if len(periods) == len(names) {
-			found = periods
+			found, areClocks = periods, i > 0
 		}
 	}
 	if found == nil {
 		return fmt.Errorf("the columns %s are no ranges of %v; leave out --period, or write their times like 00:30", list(l.values...), l.Period)
 	}
+	// No clock shows a range from 24:00 on. A table has that for the day with 25 hours, and so counts elapsed time.
+	l.PeriodsByClock = l.PeriodsByClock || areClocks && (slices.Max(found)-1)*length < dayMinutes
 	for _, n := range found {
 		l.addPeriod(n)
 	}
@@ -328,7 +347,7 @@ func (l *layout) takeSecondPass() error {
 		return &Question{
 			Reason: fmt.Sprintf("the column %s repeats a period, so the periods are numbered by the clock; "+
 				"a table without that column would not show it", list(l.values[count])),
-			Choices: []Choice{{"periods as the clock shows them", []string{"--periods-by-clock"}}},
+			Choices: []Choice{periodsByClock},
 		}
 	}
 	return nil

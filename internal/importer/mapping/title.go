@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
 )
@@ -64,48 +65,110 @@ func (l *layout) titleLines(first head) (lines []string, unitRows [][]string) {
 // newTitle takes the lines of titleLines, of which so many stand above the header. A wildcard covers only those, since a
 // line below the header may begin another thing's block.
 func newTitle(lines []string, above int, o Options) (title, error) {
-	t := title{text: strings.ToValidUTF8(strings.Join(lines, lineBreak), "?")}
+	t := title{text: strings.Join(lines, lineBreak)}
 	_, t.settled = o.Labels[TitleLabel]
 	if t.settled = t.settled || o.Title == anyText; o.Title == "" || o.Title == anyText {
 		return t, nil
 	}
-	pattern, names, err := parseTitlePattern(o.Title)
+	pattern, err := parseTitlePattern(o.Title)
 	if err != nil {
 		return t, err
 	}
 	text := strings.Join(slices.Concat([]string{strings.Join(lines[:above], "\n")}, lines[above:]), "\r")
-	match := pattern.FindStringSubmatch(strings.ToValidUTF8(strings.TrimPrefix(text, "\r"), "?"))
-	if match == nil && (t.text != "" || names != nil) {
+	fits := pattern.fits(strings.TrimPrefix(text, "\r"))
+	switch {
+	case !o.isDecoded(t.text) && (fits == nil || strings.ContainsRune(o.Title, utf8.RuneError)):
+		return t, askAboutTitlesEncoding(t.text)
+	case fits == nil && (t.text != "" || pattern.names != nil):
 		return t, fmt.Errorf("the title %.200q does not match the mapping's %.200q", t.text, o.Title)
 	}
 	t.settled, t.labels = true, make(map[string]string)
-	for i, name := range names {
-		t.labels[name] = strings.TrimSpace(match[i+1])
+	for i, name := range pattern.names {
+		var values []string
+		for _, fit := range fits {
+			if !slices.Contains(values, fit[i]) {
+				values = append(values, fit[i])
+			}
+		}
+		switch _, isStated := o.Labels[name]; {
+		case isStated:
+		case slices.ContainsFunc(values, func(value string) bool { return !o.isDecoded(value) }):
+			return t, askAboutTitlesEncoding(t.text)
+		case len(values) > 1:
+			return t, o.askAboutFits(t.text, name, values)
+		default:
+			t.labels[name] = values[0]
+		}
 	}
 	return t, nil
 }
 
-var titlePatternPart = regexp.MustCompile(`\\.|\*|\{[^{}]+\}|[^\\*{]+|.`)
+func askAboutTitlesEncoding(text string) error {
+	return askForEncoding(fmt.Sprintf("the title %.200q is not UTF-8", text))
+}
 
-// parseTitlePattern reads a pattern like "Substation {substation}, *". In it, {NAME} takes text of one line for the label NAME,
-// * matches anything, and a backslash makes the next character plain. Letter case does not matter.
-func parseTitlePattern(text string) (_ *regexp.Regexp, names []string, _ error) {
-	var pattern strings.Builder
-	for _, part := range titlePatternPart.FindAllString(text, -1) {
-		switch {
-		case part == anyText:
-			pattern.WriteString(`[^\r]*`)
-		case part == "{" || part == `\`:
-			return nil, nil, fmt.Errorf(`the pattern %.200q has a lone %s; write \ before it`, text, part)
-		case part[0] == '{':
-			pattern.WriteString(`(\S[^\n\r]*?)`)
-			names = append(names, part[1:len(part)-1])
-		default:
-			pattern.WriteString(strings.ReplaceAll(regexp.QuoteMeta(strings.TrimPrefix(part, `\`)), lineBreak, `(?:`+lineBreak+`|[\n\r])`))
+// askAboutFits is for a title from which the pattern may take several values for a label.
+func (o Options) askAboutFits(text, name string, values []string) error {
+	q := &Question{Reason: fmt.Sprintf("the title %.200q fits the mapping's %.200q in several ways, so {%s} may be %.60q or %.60q; "+
+		"write out more of the title in the pattern", text, o.Title, name, values[0], values[1])}
+	for _, value := range values {
+		if !o.AmongOthers { // a label would hold for the other inputs too
+			q.Choices = append(q.Choices, Choice{fmt.Sprintf("%.60q in this file", value), []string{"--label", name + "=" + value}})
 		}
 	}
-	compiled, err := regexp.Compile("(?i)^" + pattern.String() + "$")
-	return compiled, names, err
+	return q
+}
+
+// A titlePattern is like "Substation {substation}, *". In it, {NAME} takes text of one line for the label NAME,
+// * matches anything, and a backslash makes the next character plain. Letter case does not matter.
+type titlePattern struct {
+	names []string
+	// variants differ in whether the names take as much as they can or as little, and in whether the wildcards do.
+	variants []*regexp.Regexp
+}
+
+var titlePatternPart = regexp.MustCompile(`\\.|\*|\{[^{}]+\}|[^\\*{]+|.`)
+
+func parseTitlePattern(text string) (p titlePattern, _ error) {
+	type laziness struct{ names, wildcards string }
+	for _, lazy := range []laziness{{"", "?"}, {"", ""}, {"?", "?"}, {"?", ""}} {
+		var pattern strings.Builder
+		p.names = nil
+		for _, part := range titlePatternPart.FindAllString(text, -1) {
+			switch {
+			case part == anyText:
+				pattern.WriteString(`[^\r]*` + lazy.wildcards)
+			case part == "{" || part == `\`:
+				return p, fmt.Errorf(`the pattern %.200q has a lone %s; write \ before it`, text, part)
+			case part[0] == '{':
+				pattern.WriteString(`(\S[^\n\r]*` + lazy.names + `)`)
+				p.names = append(p.names, part[1:len(part)-1])
+			default:
+				pattern.WriteString(strings.ReplaceAll(regexp.QuoteMeta(strings.TrimPrefix(part, `\`)), lineBreak, `(?:`+lineBreak+`|[\n\r])`))
+			}
+		}
+		variant, err := regexp.Compile("(?i)^" + pattern.String() + "$")
+		if err != nil {
+			return p, err
+		}
+		p.variants = append(p.variants, variant)
+	}
+	return p, nil
+}
+
+// fits returns the values that each variant takes from a title for the names, or nil if the title does not match.
+func (p titlePattern) fits(text string) (fits [][]string) {
+	for _, variant := range p.variants {
+		match := variant.FindStringSubmatch(text)
+		if match == nil {
+			return nil
+		}
+		for i := range match {
+			match[i] = strings.TrimSpace(match[i])
+		}
+		fits = append(fits, match[1:])
+	}
+	return fits
 }
 
 // quoteTitle returns the pattern that matches only text.

@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
 )
@@ -19,33 +18,29 @@ type skippedRow struct {
 	isSummary bool
 }
 
-// totalWord matches what stands before the totals of a table, or of one of its days.
-var totalWord = regexp.MustCompile(`(?i)^((grand|sub|daily) ?)?(totals?|sum|summe|gesamt|average|avg|mean|min(imum)?|max(imum)?|count):?$`)
-
 // ownClock matches a time of day that is no offset. A zone beside it, as in "Exported 08:00 UTC", is not that of the rows.
 var ownClock = regexp.MustCompile(`(^|[^-+\d])\d\d?:\d\d`)
 
-// skipUntimed skips a row of units, totals or remarks, if the user allows that. It never skips a reading whose time
-// may only be misspelt, nor another table's header, nor a line that may put the times in another zone.
+// skipUntimed skips a row of units, totals or remarks, if the user allows that. It never skips a row of
+// readings, nor another table's header, nor a line that may put the times in another zone.
 func (m *mapper) skipUntimed(row int, cause error) error {
-	var cells, timeCells []string
+	if err := m.accountFor(row, nil); err != nil { // before the flag is offered
+		return fmt.Errorf("%w; %w", cause, err)
+	}
+	var cells []string
 	for _, c := range m.columns {
 		if text := m.text(c, row); text != "" && !c.folder {
-			if cells = append(cells, text); c.role.isTime() {
-				timeCells = append(timeCells, text)
-			}
+			cells = append(cells, text)
 		}
 	}
 	cells = append(cells, m.batch.Beyond[row]...)
-	line, timeText := strings.Join(cells, ", "), strings.Join(timeCells, " ")
+	line, timeText := strings.Join(cells, ", "), m.timeCells(row)
 	hasNumber := slices.ContainsFunc(m.values, func(c *column) bool { return cell.IsNumber(m.text(c, row)) })
 	isTimeHeader := func(text string) bool { return strings.EqualFold(text, m.times.all()[0].header) }
 	offset, _ := offsetInName(timeText)
 	switch {
 	case m.schema.HeaderLine > 0 && slices.ContainsFunc(cells, isTimeHeader):
 		return errors.New("a second table begins here, with other columns; save it as a file of its own")
-	case hasNumber && mayBeMisspeltTime(timeText) && !m.hasWordForClock(row):
-		return fmt.Errorf("%w; the row has readings, so --skip-untimed does not skip it", cause)
 	case !m.SkipUntimed:
 		return &Question{
 			Reason:  cause.Error(),
@@ -57,7 +52,7 @@ func (m *mapper) skipUntimed(row int, cause error) error {
 	case m.Zone != nil && m.Zone.String() != "UTC" && !m.FromFile && offset != nil && *offset == 0 && !namesOtherZone(timeText) && !ownClock.MatchString(timeText):
 		return &Question{
 			Reason:  fmt.Sprintf("%.60q may say that the times are in UTC, and --tz says %v", timeText, m.Zone),
-			Choices: []Choice{{"times in UTC", []string{zoneFlag, "UTC"}}},
+			Choices: []Choice{inZone("UTC")},
 			Hint:    "If they are not, state their zone in a mapping file.",
 		}
 	}
@@ -65,6 +60,7 @@ func (m *mapper) skipUntimed(row int, cause error) error {
 		m.out.firstUntimed = rowError{cause, row}
 	}
 	m.out.skipped = append(m.out.skipped, skippedRow{m.batch.Lines[row], line, m.isSummary(row)})
+	m.noteSkipped(row)
 	return nil
 }
 
@@ -88,19 +84,18 @@ func (r *Reader) Footer() string {
 	if _, isSettled := r.layout.Labels[TitleLabel]; isSettled || r.layout.allLabels != nil {
 		return ""
 	}
-	return strings.ToValidUTF8(strings.Join(r.footer, lineBreak), "?")
+	return strings.Join(r.footer, lineBreak)
 }
 
-// hasWordForClock recognises a day's total, which has the date, and a word in place of the time of day.
-func (m *mapper) hasWordForClock(row int) bool {
-	c := m.times.clock
-	return c != nil && m.text(c, row) != "" && !hasDigit(m.text(c, row))
-}
-
-// mayBeMisspeltTime is true for "14 Mai 2027", and false for "Total 2027" and "TOA5", with which loggers begin a file.
-func mayBeMisspeltTime(text string) bool {
-	digits := len(slices.DeleteFunc([]rune(text), func(r rune) bool { return !unicode.IsDigit(r) }))
-	return digits > 1 && !strings.HasPrefix(strings.ToLower(text), "total")
+// timeCells returns the text in a row's columns of times.
+func (m *mapper) timeCells(row int) string {
+	var texts []string
+	for _, c := range m.columns {
+		if text := m.text(c, row); text != "" && !c.folder && c.role.isTime() {
+			texts = append(texts, text)
+		}
+	}
+	return strings.Join(texts, " ")
 }
 
 // checkHeadings refuses a skipped row between rows of readings, which may be the title of those below it.

@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -57,9 +58,9 @@ func namesOtherZone(text string) bool {
 func askForZone(reason, text string) *Question {
 	q := &Question{Reason: reason, Hint: "For another zone, give its name, as in --tz Europe/Oslo, or --tz Etc/GMT-1 for UTC+1 all year."}
 	if zone := likelyZone(text); zone != "" {
-		q.Choices = append(q.Choices, Choice{"times in " + zone, []string{zoneFlag, zone}})
+		q.Choices = append(q.Choices, inZone(zone))
 	}
-	q.Choices = append(q.Choices, Choice{"times in UTC", []string{zoneFlag, "UTC"}})
+	q.Choices = append(q.Choices, inZone("UTC"))
 	return q
 }
 
@@ -85,7 +86,7 @@ func likelyZone(text string) string {
 	if offset, _ := offsetInName(text); offset != nil && *offset != 0 && *offset%hourMillis == 0 {
 		return fmt.Sprintf("Etc/GMT%+d", -*offset/hourMillis)
 	} else if offset != nil && *offset != 0 {
-		return time.Time{}.In(time.FixedZone("", int(*offset/1000))).Format(offsetLayout)
+		return formatOffset(*offset)
 	}
 	for _, word := range nameOf(text) {
 		if zone, ok := cell.ZoneWith(strings.ToUpper(word)); ok && slices.Contains(zoneWords, word) {
@@ -219,13 +220,37 @@ func (m *mapper) checkPeriodsZone(start cell.Time, row int) error {
 	return err
 }
 
-// askAboutInstant adds to the error for a local time that has no instant the flags that may give it one.
+// askAboutInstant adds to the error for a time that has no instant the flags that may give it one.
 func (m *mapper) askAboutInstant(t cell.Time, cause error) error {
+	if doubt, ok := errors.AsType[cell.RangeError](cause); ok {
+		return &Question{
+			Reason:  cause.Error(),
+			Choices: []Choice{inZone(doubt.Zone.String()), inFixedZone(t.Offset)},
+			Hint:    "For another zone, give its name to --tz.",
+		}
+	}
 	q := &Question{Reason: cause.Error()}
 	if zone, ok := cell.ZoneWith(t.Abbreviation); ok && m.Zone == nil {
-		q.Choices = []Choice{{"times in " + zone, []string{zoneFlag, zone}}}
-	} else if m.Zone != nil && !m.IntervalEnd && t.Abbreviation == "" {
-		q.Choices = []Choice{{"each time marks the end of an interval", []string{"--interval-end"}}}
+		q.Choices = []Choice{inZone(zone)}
+	} else if m.Zone != nil && t.Abbreviation == "" { // the clocks skip it
+		if !m.IntervalEnd {
+			q.Choices = []Choice{{"each time marks the end of an interval", []string{"--interval-end"}}}
+		}
+		if m.hasBareHours() {
+			q.Choices = append(q.Choices, periodChoices(1, 24)...)
+		}
+		q.Choices = append(q.Choices, inFixedZone(m.offsetAt(cell.Time{Millis: t.Millis - cell.DayMillis})))
 	}
 	return q
+}
+
+func inZone(name string) Choice { return Choice{"times in " + name, []string{zoneFlag, name}} }
+
+func inFixedZone(offset int64) Choice {
+	name := formatOffset(offset)
+	return Choice{"times in UTC" + name + " all year", []string{zoneFlag, name}}
+}
+
+func formatOffset(millis int64) string {
+	return time.Time{}.In(time.FixedZone("", int(millis/1000))).Format(offsetLayout)
 }

@@ -1,0 +1,13 @@
+# A marker for absent readings ignored the decimal mark
+
+**Class:** wrong answer. **State:** fixed.
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With a decimal comma, `--absent 9.999` dropped the reading `9,999`, and saved the marker where it was written `9999`.
+
+**Cause.** Markers were always read with a decimal point.
+
+**Fix.** A marker is read with the table's mark, and with its own only if it does not fit that.
+
+**Test.** `TestAMarkerIsReadWithTheTablesDecimalMark` in `internal/importer`.

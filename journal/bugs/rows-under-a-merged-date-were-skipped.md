@@ -1,0 +1,15 @@
+# Rows under a merged date were skipped
+
+**Class:** wrong answer. **State:** fixed.
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A sheet had each date only beside that day's first meter. The one printed command had `--skip-untimed`, and saved 12 of 36 readings with exit status 0.
+
+**Cause.** A row without a time was protected only if its cells of time had two digits.
+
+**Fix.** Every number in a column of readings is accounted for, by [the check of what import saves](../import-accounts-for-every-cell.md). A skipped row with numbers needs a word that marks it, or must have the sums of its columns.
+
+**Test.** `TestEveryNumberIsSavedOrAccountedFor` in `internal/importer`, and `TestAGeneratedSheetGivesItsSamplesOrNothing` in `internal/cli`.
+
+**Cost.** No flag skips a reading whose time is empty. It must be filled in, or the row removed.
