@@ -48,3 +48,14 @@ I had thought an export harmless if all the saved samples lie on its steps, sinc
 The price is a second reading of an export without a manifest, if the cluster has samples in its range. A raw export needs `--as-raw` if it overlaps the saved samples and adds mostly steady stretches, if it has a single time within a day of other saved samples, or if the token cannot read. In the first two cases, some query gives the very same bytes.
 
 The comparison covers every input that spells out its series, also a table with a column `labels`, and also with `--unchecked`. The exception is JSON lines of one sample each and no trailer: the manual settles a contested sample that way, and the first version of the check refused it. It is still an inference from the cluster: steps pass if the cluster has no sample in their range, even if they repeat its last one before that, as the next day of a steady series does. So does a table from which somebody has removed the column `labels`, since nothing then tells it from a feed's. Only the first option ends the former, and it needs a new version of the `ndjson` format.
+
+## What the later checks cost
+
+Each import had two million samples of 2,000 series, which a cluster of two shards already held. The two builds ran in turn, three times, on a machine that was shared and overloaded. So only large differences mean anything.
+
+| Import | cb4f9845 | With the checks |
+|---|---|---|
+| An ordinary table | 1.9, 2.6 and 3.8 s | 2.1, 2.3 and 2.3 s |
+| A table with a column `labels`, which is now compared for steps | 2.0, 3.0 and 2.5 s | 3.2, 4.6 and 2.4 s |
+| `--replace`, with a corrected reading in each series | 1.7, 3.8 and 3.0 s | 3.0, 3.4 and 2.8 s |
+| `--replace --new-series`, which was not compared at all | 1.9, 1.9 and 2.2 s | 3.4, 3.7 and 2.9 s |

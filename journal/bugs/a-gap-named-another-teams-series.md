@@ -10,4 +10,4 @@
 
 **Fix.** For a limited client, the root sends those reports without a key, and gives each gap the position of the last record before it. That marks the same gap. It is done at the root, since a skipped key also reaches a gap through the cursor at which any tier opens a stream again.
 
-**Test.** `TestSkippedKeysCanBeHidden` in `internal/link/feed`.
+**Test.** `TestNoRecordNamesASeriesOutsideItsScope` in `internal/dev/treesim`, and `TestSkippedKeysCanBeHidden` in `internal/link/feed`.
