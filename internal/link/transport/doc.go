@@ -20,7 +20,7 @@
 // The protocol is internal, and made so that nodes can be upgraded one at a time:
 //
 //   - Versions. Each end names the range of versions that it speaks, and the link uses the newest that both do. A
-//     release that changes the messages also speaks the version before. This one speaks versions 4 and 5.
+//     release that changes the messages also speaks the version before. This one speaks versions 4 to 6.
 //   - Fields. A request is a CBOR map from field numbers to values, declared once in stream.Request. A field that is
 //     zero is left out, so an older node serves every request that does not use a new field. It refuses the others as
 //     unavailable, and its parent tries a spare. The two fields for admission only advise, so the parent first asks
@@ -35,9 +35,9 @@
 //
 //	Message        From            Arguments and payload
 //	-------------  --------------  -----------------------------------------------------------------------------------
-//	hello          both            Protocol versions, cluster id, shard count, shard_by, generator settings, and the
-//	                               name, shard and replica expected. A mismatch is refused. A root adds its own entry
-//	                               of the topology, since it may be new.
+//	hello          both            Protocol versions, cluster id, copy, shard count, shard_by, generator settings, and
+//	                               the name, shard and replica expected. A mismatch is refused. A root adds its own
+//	                               entry of the topology, since it may be new.
 //	open           parent          First credit and frame size; the request.
 //	credit         parent          More credit, counted in buffer sizes, and the frame size wanted.
 //	data           child           The frame's number, and how long the child waited for its own inputs; records.

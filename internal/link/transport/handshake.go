@@ -41,9 +41,11 @@ const (
 	// Version5 adds the Blocks record. It also tells the releases after 94bc2de8 from that one and cbf88cf3, which both speak
 	// Version4, so that a later release can refuse those two.
 	Version5 = 5
+	// version6 adds the name of the cluster's copy to the hello. It changes no other message.
+	version6 = 6
 )
 
-var supported = versionRange{Oldest: Version4, Newest: Version5}
+var supported = versionRange{Oldest: Version4, Newest: version6}
 
 // agree returns the version of a link between two releases, or 0 if they have none in common.
 func (r versionRange) agree(other versionRange) uint32 {
@@ -90,6 +92,8 @@ type hello struct {
 	// To is whom the dialler's topology expects here. If that file is stale,
 	// reading from this node could give a short result.
 	To identity
+	// Copy is that of the dialler's topology. It is stated from version 6 on.
+	Copy string `json:",omitempty"`
 	// Token names the link, so that further connections can join it.
 	Token string
 	Join  bool
@@ -140,10 +144,10 @@ func (l *link) dial(join bool) (_ net.Conn, err error) {
 	}
 	keep := closeWith(ctx, conn)
 
-	began := time.Now()
+	began, versions := time.Now(), n.versionsFor(l.peer)
 	greeting, _ := json.Marshal(hello{ // plain fields always marshal
-		From: n.cfg.Self.Name, Versions: supported, To: n.identify(l.peer), Token: l.token, Join: join, Calls: l.calls,
-		Root: n.introduction(),
+		From: n.cfg.Self.Name, Versions: versions, To: n.identify(l.peer), Copy: n.copyName(), Token: l.token, Join: join,
+		Calls: l.calls, Root: n.introduction(),
 	})
 	var version uint32
 	var refusal []byte
@@ -152,6 +156,8 @@ func (l *link) dial(join bool) (_ net.Conn, err error) {
 	}
 	switch err = cmp.Or(keep(), err); {
 	case err != nil:
+	case version == 0 && versions != supported:
+		err = n.unknownCopy(l.peer)
 	case version == 0: // an earlier release's own words would not say what to do
 		err = incompatible(l.peer.Name, n.cfg.Self.Name)
 	case len(refusal) > 0:
@@ -299,6 +305,9 @@ func (n *Network) admit(h hello) (*link, error) {
 	if self := n.identify(n.cfg.Self); h.To != self {
 		return nil, fault.New(fault.Unavailable, "topology mismatch: %s expects %+v, but this is %+v",
 			h.From, h.To, self)
+	}
+	if err := n.checkCopy(h); err != nil {
+		return nil, err
 	}
 	isFavored := n.isFavored(h.From)
 	n.mu.Lock()
