@@ -27,14 +27,13 @@ var record = flag.String("record", "", "have the binary of this `commit` write i
 type release string
 
 const (
-	first  release = "dc8c9cd"
-	second release = "a9136c6"  // adds the replicated log, deletions and replacements
-	third  release = "3d8839f"  // adds buckets
-	fourth release = "fd531f7c" // adds withdrawals in the log
-	fifth  release = "cbf88cf3" // adds the map
-	sixth  release = "94bc2de8" // adds every leap, and a store's branch
-	// seventh is from shortly before that release, and has its formats. It adds sites, notaries, workers and computed values.
-	seventh release = "fab01cdf"
+	first   release = "dc8c9cd"
+	second  release = "a9136c6"  // adds the replicated log, deletions and replacements
+	third   release = "3d8839f"  // adds buckets
+	fourth  release = "fd531f7c" // adds withdrawals in the log
+	fifth   release = "cbf88cf3" // adds the map
+	sixth   release = "94bc2de8" // adds every leap, and a store's branch
+	seventh release = "cb4f9845" // adds sites, notaries, workers and computed values
 )
 
 var releases = []release{first, second, third, fourth, fifth, sixth, seventh}
