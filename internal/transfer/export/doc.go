@@ -62,8 +62,8 @@
 //	                                                          and the others go on, so the export is as fresh as a new
 //	                                                          one. It keeps the key ranges, whatever --parallel says.
 //	One whose range of time has still not ended, such as      Goes on without comparing, and says as of when the saved
-//	--all-time                                                series are. So it does if a shard is missing under
-//	                                                          --allow-partial.
+//	--all-time                                                series are.
+//	A range that it cannot compare, under --allow-partial     Does that range again.
 //	One that is damaged, made its last progress over 12       Says so, and starts again. So --day yesterday takes
 //	hours ago, has another range of time, another plan or     nothing from a stopped --day today. A range that ends at
 //	other rules for its zone, or began before the end of a    now differs on every run, so it never resumes.

@@ -17,21 +17,18 @@ import (
 const parallelChecks = 16
 
 // recheck has a resumed job begin those lanes again whose data has changed since they were saved.
-// The export is then as fresh as one that began now. Where that cannot be told, it says what the export holds.
+// The export is then as fresh as one that began now, unless its range of time had not ended.
 func (r *exportRun) recheck(ctx context.Context) error {
 	c, began := &r.checkpoint, time.Now().UTC()
 	if r.Query.End >= c.Began.UnixMilli() { // it changes all the time, so such a job would never resume
-		return r.keepUnchecked(ctx, "its range had not ended")
+		return r.keepUnchecked(ctx)
 	}
 	before, err := r.lineageBefore(ctx)
 	if err != nil {
 		return err
 	}
 	changed, err := r.changedLanes(ctx)
-	switch {
-	case r.Query.AllowPartial && fault.Is(err, fault.ShardUnavailable):
-		return r.keepUnchecked(ctx, err.Error())
-	case err != nil:
+	if err != nil {
 		return err
 	}
 	// The lanes of a single file are joined in place, once all are done.
@@ -46,14 +43,14 @@ func (r *exportRun) recheck(ctx context.Context) error {
 	if c.Began, c.Before = began, before; redone == 0 { // a checkpoint's age counts from its last progress
 		return nil
 	}
-	r.Notify(fmt.Sprintf("the data has changed since then; doing %d of %d ranges again", redone, len(c.Lanes)))
+	r.Notify(fmt.Sprintf("the data has changed since then, or cannot be compared; doing %d of %d ranges again", redone, len(c.Lanes)))
 	return r.destination.save(c)
 }
 
-func (r *exportRun) keepUnchecked(ctx context.Context, reason string) error {
+func (r *exportRun) keepUnchecked(ctx context.Context) error {
 	r.checkpoint.unchecked = true
 	r.Warn(fmt.Sprintf("warning: the series that are kept may lack what was written or deleted after %s, "+
-		"and are not compared with the cluster: %s", r.checkpoint.Began.Format(time.RFC3339), reason))
+		"and are not compared with the cluster: its range had not ended", r.checkpoint.Began.Format(time.RFC3339)))
 	if len(r.checkpoint.unfinished()) > 0 {
 		return nil
 	}
@@ -64,6 +61,8 @@ func (r *exportRun) keepUnchecked(ctx context.Context, reason string) error {
 }
 
 // changedLanes compares each lane's totals with those that the cluster has now, up to the lane's position.
+// If partial results are allowed, a lane counts as changed while a shard that it has read is away. The shard may be back
+// before the export ends, so that no gap would show that the lane is stale.
 func (r *exportRun) changedLanes(ctx context.Context) ([]bool, error) {
 	changed, warnings := make([]bool, len(r.checkpoint.Lanes)), make([][]string, len(r.checkpoint.Lanes))
 	group, ctx := errgroup.WithContext(ctx)
@@ -79,6 +78,10 @@ func (r *exportRun) changedLanes(ctx context.Context) ([]bool, error) {
 		}
 		group.Go(func() error {
 			now, err := r.Client.Trailer(ctx, query, last, lane.State.MissingShards(), i)
+			if r.Query.AllowPartial && fault.Is(err, fault.ShardUnavailable) {
+				changed[i] = true
+				return nil
+			}
 			changed[i] = now.Totals != lane.State.Trailer().Totals || now.NaNSum != lane.State.NaNSum
 			warnings[i] = now.Warnings
 			return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,9 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/dev/apitest"
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -87,6 +90,23 @@ func TestResumeRedoesWhatHasChanged(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A shard is away while the saved work is compared, and back before the export goes on.
+func TestResumeRedoesWhatItCannotCompare(t *testing.T) {
+	data := pastData(120)
+	job := interruptThrough(t, apitest.Options{Data: data}, "out.native", 1, overBy)
+	job.Query.AllowPartial = true
+	now := corrected(data, 0, 0)
+	requireResumed(t, job, apitest.Options{Data: now, Wrap: func(up http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/trailer") {
+				respond.Error(w, fault.New(fault.ShardUnavailable, "shard 1 has no quorum"))
+			} else {
+				up.ServeHTTP(w, r)
+			}
+		})
+	}}, now)
 }
 
 func TestResumeComparesASeriesUpToItsLastSavedSample(t *testing.T) {

@@ -221,13 +221,15 @@ func (r *exportRun) reviewRefresh(after result.Lineage) error {
 	m := r.replaced()
 	if m == nil {
 		return nil
-	} else if !r.IfChanged {
-		return r.reviewRepeat(m, after)
 	}
-	if now := r.checkpoint.trailer(); len(now.Missing) > 0 && !m.Trailer.Partial() && !r.Overwrite {
+	now := r.checkpoint.trailer()
+	switch {
+	case len(now.Missing) > 0 && !m.Trailer.Partial() && !r.Overwrite:
 		return reject("%s is whole, and the new export lacks shard %d; --overwrite replaces it all the same", r.Out, now.Missing[0].Shard)
-	} else if now.Totals == m.Trailer.Totals {
+	case now.Totals == m.Trailer.Totals:
 		return nil
+	case !r.IfChanged:
+		return r.reviewRepeat(m, after)
 	}
 	if m.Query.Start == r.Query.Start && m.LooksBackBeyond(r.checkpoint.Cutoff) && !r.Overwrite {
 		return r.errLookBackExpired()
@@ -247,11 +249,8 @@ func (j Job) recordsLogs(m *files.Manifest, now result.Lineage) error {
 	return m.CheckRecordsLogs(now, reach.UnreadShards(describe(j.Query), m.LineageAtEnd())...)
 }
 
-// reviewRepeat is reviewRefresh for a job without IfChanged. Only a possible loss stops that, and it needs no shard that it has not read.
+// reviewRepeat judges other data for a job without IfChanged. Only a possible loss stops that, and it needs no shard that it has not read.
 func (r *exportRun) reviewRepeat(m *files.Manifest, after result.Lineage) error {
-	if r.checkpoint.trailer().Totals == m.Trailer.Totals {
-		return nil
-	}
 	if err := r.checkRecordsLogs(r.earlier, after); err != nil {
 		return err
 	}

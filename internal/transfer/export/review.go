@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/transfer/encode"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
@@ -150,6 +151,10 @@ func (r *exportRun) otherPart(was *files.Manifest) string {
 func longerRange(was *files.Manifest, now files.Query) string {
 	from, to := max(was.Query.Start, 0), min(was.Query.End, cmp.Or(was.Finished, time.Now()).UnixMilli())
 	if length := max(now.End-max(now.Start, 0), 0); length >= (to-from)/4*3 {
+		return ""
+	}
+	// A time-weighted mean ends at the present, so the range of a job's next day or month begins short.
+	if stream.Agg(now.Agg) == stream.TimeWeighted && now.Start > was.Query.End {
 		return ""
 	}
 	return fmt.Sprintf("a longer range of time, %s to %s", result.FormatTime(from), result.FormatTime(to))

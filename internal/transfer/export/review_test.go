@@ -99,3 +99,16 @@ func TestAPartDoesNotReplaceOtherSeriesOfItsJob(t *testing.T) {
 		}
 	})
 }
+
+func TestAMeanSoFarReplacesThatOfTheDayBefore(t *testing.T) {
+	const hour = 3600_000
+	for agg, isReplaced := range map[string]bool{"twa": true, "avg": false} {
+		yesterday := &files.Manifest{Query: files.Query{Start: 24 * hour, End: 48*hour - 1, Agg: agg}}
+		if refusal := longerRange(yesterday, files.Query{Start: 48 * hour, End: 51 * hour, Agg: agg}); (refusal == "") != isReplaced {
+			t.Errorf("three hours of %s meet %q", agg, refusal)
+		}
+		if longerRange(yesterday, files.Query{Start: 24 * hour, End: 27 * hour, Agg: agg}) == "" {
+			t.Errorf("three hours of %s replace their whole day", agg)
+		}
+	}
+}

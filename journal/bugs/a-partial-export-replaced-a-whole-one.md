@@ -1,0 +1,13 @@
+# A partial export replaced a whole one
+
+**Class:** loss. **State:** fixed.
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** A job with `--allow-partial` ran again while a shard was down, and replaced 19,200 samples by 10,848, just when the cluster could not make them again.
+
+**Cause.** The check ran only for jobs with `--if-changed`.
+
+**Fix.** It runs for every export, and `--overwrite` passes it.
+
+**Test.** `TestAPartialExportReplacesAWholeOneOnlyIfAsked` in `internal/transfer/export`.
