@@ -12,5 +12,4 @@ Where a night's reads and uploads share one full link of 1 Gbit/s, it is six to 
 
 **Fix.** None yet. Bulk work now [pauses on a shared core](../few-large-tasks.md#writes-beside-bulk-work), but the percentile has not been measured again. Workers could serve the subtrees of such exports. Pacing the uploads gained little.
 
-**Test.** None for the percentile, which needs a quiet machine. On one core, `TestWritesComeFirstFromAnExportsStart` and `TestACrowdOfWritersComesFirst` hold writes to 1.75 times beside each kind of export, and `TestSmallQueriesComeBeforeAnExport` holds small queries to that beside two kinds.
-`TestSmallQueriesComeBeforeAnExportThroughTheRoot` is expected to fail. In three runs each, their median took 2.3 to 2.7 times as long on a quiet core, and 3.6 to 4.4 times on a crowded one.
+**Test.** None for the percentile, which needs a quiet machine. `TestSmallRequestsComeFirstBesideAnyExport` is expected to fail. On one core, small queries take 2 to 3 times as long beside an export through the root, and small writes up to 1.9 times. Beside eight workers, a crowd has taken twice as long. [The other cases](../steady-tests-of-priority.md) keep to 1.75.

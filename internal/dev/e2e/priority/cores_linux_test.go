@@ -1,19 +1,17 @@
 package priority_test
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
-	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -27,11 +25,14 @@ import (
 )
 
 // These tests hold the promise that writes and small queries come before exports on full cores. A whole cluster shares
-// one core. They count how long a request waits on that core's own clock, which is the CPU time of all the nodes.
-// So whatever else the machine runs does not count, and whatever an export takes does.
+// one core, and a [probe] times requests there.
 
-// mostSlowdown is how much longer requests may take beside an export. Without the yields, they take 2.5 to 4.6 times as long.
+// mostSlowdown is how much longer requests may take beside an export. mutants_test.go shows that they take longer without the yields, or without low workers.
 const mostSlowdown = 1.75
+
+func init() {
+	_ = os.Setenv("TMPDIR", "/dev/shm") // while writes waited for a disk, an export could rightly have the core
+}
 
 // A oneCore is a cluster on one core, with a store for in-cluster exports.
 type oneCore struct {
@@ -41,18 +42,25 @@ type oneCore struct {
 	store string
 }
 
-func upOnOneCore(t *testing.T, flags ...string) *oneCore {
+// freeCores has the cores on which no cluster of these tests runs, in random order.
+var freeCores = sync.OnceValue(func() chan int {
 	var allowed unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		t.Fatal(err)
+	_ = unix.SchedGetaffinity(0, &allowed) // it cannot fail for the caller itself
+	free := make(chan int, allowed.Count())
+	for _, core := range rand.Perm(1024) {
+		if allowed.IsSet(core) {
+			free <- core
+		}
 	}
-	t.Setenv("TMPDIR", "/dev/shm") // while writes waited for a disk, an export could rightly have the core
+	return free
+})
+
+func upOnOneCore(t *testing.T, flags ...string) *oneCore {
+	core := <-freeCores()
+	t.Cleanup(func() { freeCores() <- core })
 	store := httptest.NewServer(sink.New())
 	t.Cleanup(store.Close)
-	c := &oneCore{Cluster: e2e.New(t), t: t, core: -1, store: store.URL}
-	for c.core < 0 || !allowed.IsSet(c.core) {
-		c.core = rand.N(1024)
-	}
+	c := &oneCore{Cluster: e2e.New(t), t: t, core: core, store: store.URL}
 	up := c.pinned(e2e.Program(t), "up", "--dir", c.Dir, "--shards", "1", "--leaves", "1", "--mids", "0",
 		"--synthetic-series", "100000", "--export-to", store.URL+"/"+sink.Bucket+"/")
 	up.Args = append(up.Args, flags...)
@@ -75,183 +83,97 @@ func (c *oneCore) start(cmd *exec.Cmd) {
 	c.t.Cleanup(func() { _ = cmd.Wait() }) // the test's context has killed it
 }
 
-func (c *oneCore) export(args ...string) *exec.Cmd {
-	cmd := e2e.Command(c.t, append([]string{"export", "--server", c.URL}, args...)...)
+func (c *oneCore) export(server string, args ...string) *exec.Cmd {
+	cmd := e2e.Command(c.t, append([]string{"export", "--server", server}, args...)...)
 	cmd.Env = append(cmd.Environ(), "AWS_ENDPOINT_URL="+c.store, "AWS_ENDPOINT_URL_S3="+c.store,
 		"AWS_ACCESS_KEY_ID=made", "AWS_SECRET_ACCESS_KEY=up", "AWS_EC2_METADATA_DISABLED=true")
 	return cmd
 }
 
-var inCluster = []string{"--in-cluster", "--out", "s3://" + sink.Bucket + "/night"}
+var inCluster = []string{"--in-cluster", "--out", "s3://" + sink.Bucket + "/night", "--overwrite"}
 
-// endlessExports would each take hours.
-func endlessExports() map[string][]string {
+// An endlessExport would take hours.
+type endlessExport struct{ args, clusterFlags []string }
+
+const night = "an export in the cluster"
+
+func endlessExports() map[string]endlessExport {
 	year := func(args ...string) []string { return append(args, "--start", "2026-01-01", "--end", "2026-12-31") }
-	return map[string][]string{
-		"in the cluster":   year(append([]string{"--match", `{source="synthetic"}`}, inCluster...)...),
-		"through the root": year("--match", `{source="synthetic"}`, "--format", "none", "--parallel", "4"),
-		"an aggregate":     year("--query", `count({source="synthetic"} > 0)`, "--step", "1h", "--format", "none"),
+	all := year("--match", `{source="synthetic"}`)
+	return map[string]endlessExport{
+		night:                        {args: slices.Concat(all, inCluster)},
+		"an export through the root": {args: slices.Concat(all, []string{"--format", "none", "--parallel", "4"})},
+		"an aggregate":               {args: year("--query", `count({source="synthetic"} > 0)`, "--step", "1h", "--format", "none")},
+		// Each worker keeps a share of 3.5%, and this is four times the workers that a whole machine gets.
+		"many workers": {args: slices.Concat(all, inCluster, []string{"--parallel", "8"}), clusterFlags: []string{"--workers", "8"}},
 	}
 }
 
-// clock returns the core's own clock.
-func (c *oneCore) clock() func() time.Duration {
-	nodes := c.State().Nodes
-	return func() (total time.Duration) {
-		for _, n := range nodes {
-			var used unix.Timespec
-			if err := unix.ClockGettime(int32(^n.PID<<3|2), &used); err != nil { // the id that clock_getcpuclockid(3) gives
-				c.t.Fatal(err)
+// requireFirst holds a workload to mostSlowdown beside an export, on a cluster of its own.
+func requireFirst(t *testing.T, w workload, export endlessExport) {
+	t.Parallel()
+	c := upOnOneCore(t, export.clusterFlags...)
+	// The fallback ranks a worker only within its own session, and each node has its own.
+	if log := c.Log("worker-0"); !strings.Contains(log, "as a session at nice") {
+		e2e.Lacks(t, "the kernel cannot lower a session here:\n%s", log)
+	}
+	if got := c.measure(w, export.args); max(got.median, got.mean) > mostSlowdown {
+		t.Errorf("a slowdown of %.2f: that is over %v", max(got.median, got.mean), mostSlowdown)
+	}
+}
+
+var workloads = map[string]workload{
+	"large writes":       {Samples: 10000},
+	"small writes":       {Samples: 2000},
+	"a crowd of writers": {Samples: 2000, IsCrowd: true},
+	"large queries":      {Series: 5000},
+	"small queries":      {Series: 100},
+	"a crowd of viewers": {Series: 100, IsCrowd: true},
+}
+
+// tooSlow has the cases that the system has failed in some runs or in all.
+var tooSlow = []string{
+	"small writes beside an export through the root",
+	"small queries beside an export through the root",
+	"large queries beside an export through the root",
+	"small writes beside many workers",
+	"a crowd of writers beside many workers",
+	"a crowd of viewers beside many workers",
+	"small queries beside many workers",
+	"large queries beside many workers",
+}
+
+// runCases runs each of some workloads beside each kind of export, if that case is in tooSlow or is not, as asked.
+func runCases(t *testing.T, isTooSlow bool, names ...string) {
+	for _, name := range names {
+		for kind, export := range endlessExports() {
+			if title := name + " beside " + kind; slices.Contains(tooSlow, title) == isTooSlow {
+				t.Run(title, func(t *testing.T) { requireFirst(t, workloads[name], export) })
 			}
-			total += time.Duration(used.Nano())
 		}
-		return total
-	}
-}
-
-// timer returns a function that makes some requests, one at a time, and returns their median wait.
-func (c *oneCore) timer(request func(number int64) *http.Request) (measure func() float64) {
-	now, number := c.clock(), int64(0)
-	return func() float64 {
-		waits := make([]time.Duration, 101)
-		for i := range waits {
-			number++
-			r := request(number)
-			time.Sleep(5 * time.Millisecond)
-			began := now()
-			response, err := c.HTTP.Do(r)
-			if err != nil {
-				c.t.Fatal(err)
-			}
-			waits[i] = now() - began
-			answer, _ := io.ReadAll(response.Body) // it only explains a failure
-			if response.Body.Close(); response.StatusCode >= http.StatusMultipleChoices {
-				c.t.Fatalf("%s: %s", response.Status, answer)
-			}
-		}
-		slices.Sort(waits)
-		c.t.Log("the median wait is", waits[len(waits)/2])
-		return waits[len(waits)/2].Seconds()
-	}
-}
-
-// crowdTimer is timer for many clients, which keep the core full. It returns the core's mean time for each request.
-func (c *oneCore) crowdTimer(request func(number int64) *http.Request) (measure func() float64) {
-	const clients, measured = 96, 2 * time.Second
-	client, now := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: clients}}, c.clock()
-	c.t.Cleanup(client.CloseIdleConnections)
-	return func() float64 {
-		var (
-			sent, answered atomic.Int64
-			running        sync.WaitGroup
-		)
-		began := now()
-		for range clients {
-			running.Go(func() {
-				for now()-began < measured {
-					response, err := client.Do(request(sent.Add(1)))
-					if err != nil {
-						c.t.Error(err)
-						return
-					}
-					if response.Body.Close(); response.StatusCode < http.StatusMultipleChoices {
-						answered.Add(1)
-					}
-				}
-			})
-		}
-		if running.Wait(); answered.Load() == 0 {
-			c.t.Fatal("no request was answered")
-		}
-		return (now() - began).Seconds() / float64(answered.Load())
-	}
-}
-
-// requireFirst measures from the moment at which an export begins to read.
-func (c *oneCore) requireFirst(measure func() float64, args []string) {
-	measure() // the nodes make their links
-	alone := measure()
-	export := c.export(args...)
-	c.start(export)
-	e2e.Eventually(c.t, func() error {
-		if !strings.Contains(c.Sluice("status", "--json").Stdout, `source=\"synthetic\"`) {
-			return errors.New("no export has begun")
-		}
-		return nil
-	})
-	beside := measure()
-	if err := export.Process.Kill(); err != nil {
-		c.t.Fatal(err)
-	}
-	c.AwaitIdle()
-	// A core runs at half its speed while its sibling thread is busy, which may have begun meanwhile.
-	slowdown := beside / max(alone, measure())
-	if c.t.Logf("requests take %.2f times as long", slowdown); slowdown > mostSlowdown {
-		c.t.Errorf("that is over %v", mostSlowdown)
-	}
-}
-
-func readings(name string, time int64, count int) e2e.Samples {
-	samples := e2e.Samples{}
-	for i := range count {
-		samples[e2e.Point{Name: fmt.Sprint(name, i), Time: time}] = 1
-	}
-	return samples
-}
-
-// write sends the same samples again and again. They are saved once, and compared every time.
-func (c *oneCore) write(samples int) func(int64) *http.Request {
-	header, body := readings("volts", time.Now().UnixMilli(), samples).RemoteWrite()
-	return func(int64) *http.Request {
-		r, _ := http.NewRequest(http.MethodPost, c.URL+"/api/v1/write", bytes.NewReader(body)) // the URL is sound
-		r.Header = header.Clone()
-		return r
 	}
 }
 
 func TestWritesComeFirstFromAnExportsStart(t *testing.T) {
-	for name, args := range endlessExports() {
-		t.Run(name, func(t *testing.T) {
-			c := upOnOneCore(t)
-			c.requireFirst(c.timer(c.write(10000)), args)
-		})
-	}
-}
-
-func TestACrowdOfWritersComesFirst(t *testing.T) {
-	for name, args := range endlessExports() {
-		t.Run(name, func(t *testing.T) {
-			c := upOnOneCore(t)
-			c.requireFirst(c.crowdTimer(c.write(2000)), args)
-		})
-	}
-}
-
-// Each worker keeps a share of 3.5%, and this is four times the workers that a whole machine gets.
-func TestWritesComeFirstBesideManyExportingServers(t *testing.T) {
-	c := upOnOneCore(t, "--workers", "8")
-	c.requireFirst(c.timer(c.write(10000)), append(endlessExports()["in the cluster"], "--parallel", "8"))
+	t.Parallel()
+	runCases(t, false, "large writes", "small writes")
 }
 
 func TestSmallQueriesComeBeforeAnExport(t *testing.T) {
-	for _, name := range []string{"in the cluster", "an aggregate"} {
-		t.Run(name, func(t *testing.T) { requireSmallQueriesFirst(t, endlessExports()[name]) })
-	}
+	t.Parallel()
+	runCases(t, false, "large queries", "small queries")
 }
 
-func TestSmallQueriesComeBeforeAnExportThroughTheRoot(t *testing.T) {
-	knownbug.Expect(t, "that is over", func(t *testing.T) { requireSmallQueriesFirst(t, endlessExports()["through the root"]) })
+func TestACrowdComesFirst(t *testing.T) {
+	t.Parallel()
+	runCases(t, false, "a crowd of writers", "a crowd of viewers")
 }
 
-func requireSmallQueriesFirst(t *testing.T, export []string) {
-	c := upOnOneCore(t)
-	c.Save(readings("volts", 0, 5000))
-	c.requireFirst(c.timer(func(number int64) *http.Request {
-		// No two have the same time, so none is answered from the root's memory.
-		query := fmt.Sprintf(`%s/api/v1/query?query=count({__name__=~"volts.*"})&time=%d.%03d`, c.URL, number/1000, number%1000)
-		r, _ := http.NewRequest(http.MethodGet, query, nil) // the URL is sound
-		return r
-	}), export)
+// The cases share one mark, since those near the limit would sometimes pass. Small queries beside an export through the
+// root never have.
+func TestSmallRequestsComeFirstBesideAnyExport(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "that is over", func(t *testing.T) { runCases(t, true, slices.Sorted(maps.Keys(workloads))...) })
 }
 
 // The worker has been started anew from another session, and programs that know nothing of Sluice fill its core.
@@ -263,12 +185,12 @@ func TestAStarvedWorkerGetsOnAndIsCancelledWithinASecond(t *testing.T) {
 
 	job := []string{"--match", `{plan="p07"}`, "--day", "2026-01-05"}
 	want := strings.TrimSpace(e2e.Run(t, append([]string{"reference", "--synthetic-series", "100000"}, job...)...).Succeeded().Stdout)
-	got := e2e.Finish(t, c.export(append(job, inCluster...)...)).Succeeded()
+	got := e2e.Finish(t, c.export(c.URL, append(job, inCluster...)...)).Succeeded()
 	if got.LastLine() != want || c.Metric("root-0", "sluice_export_tasks_total")+c.Metric("leaf-0", "sluice_export_tasks_total") > 0 {
 		t.Errorf("the worker should have done all tasks of %s, but the export says:\n%s", want, got.Stderr)
 	}
 
-	export := c.export(append(endlessExports()["in the cluster"], "--overwrite")...)
+	export := c.export(c.URL, endlessExports()[night].args...)
 	c.start(export)
 	e2e.Eventually(t, func() error {
 		if c.Metric("worker-0", cluster.StreamsMetric) == 0 {
