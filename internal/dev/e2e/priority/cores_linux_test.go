@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -29,10 +28,6 @@ import (
 
 // mostSlowdown is how much longer requests may take beside an export. mutants_test.go shows that they take longer without the yields, or without low workers.
 const mostSlowdown = 1.75
-
-func init() {
-	_ = os.Setenv("TMPDIR", "/dev/shm") // while writes waited for a disk, an export could rightly have the core
-}
 
 // A oneCore is a cluster on one core, with a store for in-cluster exports.
 type oneCore struct {

@@ -75,22 +75,25 @@ func (c *oneCore) startExport(args []string, begin func()) (stop func()) {
 		forward.ServeHTTP(w, r)
 	}))
 	var stderr strings.Builder
-	export, ended := c.export(proxy.URL, args...), make(chan error, 1)
+	export, ended := c.export(proxy.URL, args...), make(chan struct{})
 	export.Stderr = &stderr
 	if err := export.Start(); err != nil {
 		c.t.Fatal(err)
 	}
-	go func() { ended <- export.Wait() }()
+	go func() {
+		_ = export.Wait() // it never succeeds
+		close(ended)
+	}()
 	select {
 	case <-begun:
-	case err := <-ended:
-		c.t.Fatalf("the export has ended before it began to read: %v: %s", err, &stderr)
+	case <-ended:
+		c.t.Fatalf("the export has ended before it began to read: %s", &stderr)
 	}
 	return func() {
-		if err := export.Process.Kill(); err != nil {
-			c.t.Fatalf("the export has ended by itself: %v: %s", <-ended, &stderr)
+		err := export.Process.Kill()
+		if <-ended; err != nil {
+			c.t.Fatalf("the export has ended by itself: %s", &stderr)
 		}
-		<-ended
 		proxy.CloseClientConnections()
 		proxy.Close()
 		c.AwaitIdle()

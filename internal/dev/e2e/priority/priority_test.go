@@ -14,8 +14,6 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 )
 
-func TestMain(m *testing.M) { e2e.Main(m) }
-
 const (
 	series   = "4000000"
 	yielding = "sluice_yielding"

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,13 +52,13 @@ const (
 	crowdClients                = 96
 )
 
-func init() {
-	if config := os.Getenv(probeVariable); config != "" {
-		if err := serveProbe(config); !errors.Is(err, io.EOF) {
-			fmt.Fprintln(os.Stderr, err)
-			os.Exit(1)
-		}
-		os.Exit(0)
+func TestMain(m *testing.M) {
+	if config := os.Getenv(probeVariable); config == "" {
+		_ = os.Setenv("TMPDIR", "/dev/shm") // while writes waited for a disk, an export could rightly have the core
+		e2e.Main(m)
+	} else if err := serveProbe(config); !errors.Is(err, io.EOF) {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
 	}
 }
 
