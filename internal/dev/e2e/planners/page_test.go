@@ -195,3 +195,23 @@ func TestThePlannersPageCountsAMeterOnceWhenItChangesFeeder(t *testing.T) {
 		"fdr-0 2025-10-25=30, fdr-0 2025-10-26=30, fdr-0 2025-10-27=5, "+
 			"fdr-1 2025-10-25=20, fdr-1 2025-10-26=20, fdr-1 2025-10-27=5", 3*96, 30)
 }
+
+func TestTheRecipeForJoinsKeepsAMeterThatHasNeverMoved(t *testing.T) {
+	t.Parallel()
+	c, now := up(t, 1), time.Now()
+	for meter, installed := range []time.Time{now.AddDate(-20, 0, 0), now.AddDate(0, 0, -7)} {
+		id := fmt.Sprint(meter)
+		check(t, connect(t, c).Write(t.Context(),
+			client.Series{Labels: map[string]string{"__name__": "asset", "meter": id, "transformer": "t1"}, Timestamps: []int64{installed.UnixMilli()}, Values: []float64{1}},
+			client.Series{Labels: map[string]string{"__name__": "kw", "meter": id}, Timestamps: []int64{now.UnixMilli()}, Values: []float64{10}}))
+	}
+	for _, snippet := range e2e.Snippets(t, "docs/promql.md", "promql") {
+		if strings.Contains(snippet.Text, "asset[") {
+			if out := c.Sluice("eval", "--format", "json", snippet.Text).Succeeded().Stdout; !strings.Contains(out, `,"20"]`) {
+				t.Errorf("two meters of 10 kW give %s", out)
+			}
+			return
+		}
+	}
+	t.Error("the manual has no such recipe")
+}

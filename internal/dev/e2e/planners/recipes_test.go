@@ -41,7 +41,7 @@ func TestTheNightlyJobLeadsToKnownPeaksAndEnergies(t *testing.T) {
 		"yesterday --last 14", "2025-10-28 --last 4").Replace(job))
 	// The last night looks as if it were being published.
 	run(python, fmt.Sprintf(`from pyarrow import fs
-fs.S3FileSystem(endpoint_override=%q).delete_file("lake/power/2025-10-28/_manifest.json")`, store.URL))
+fs.S3FileSystem(endpoint_override=%q).delete_file("lake/minutes/2025-10-28/_manifest.json")`, store.URL))
 
 	out := run(python, e2e.Snippets(t, "docs/nightly.md", "python")[0].Text)
 	var got []string
