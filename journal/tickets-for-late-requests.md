@@ -23,7 +23,7 @@ An edit that names no attempt gets 428 and a *ticket*, and counts only when it c
 The server asks a replica whether any edit after the ticket's, through the leader's last, meets the request. Its call then names that last edit, and the leader's existing gate refuses the call after any later one. The server then asks again, while the leader holds its turn.
 So the commit is what checks, and no entry, file or existing call has changed. All shards are asked once before any is changed, so a 428 means that nothing was. An edit that is overtaken later, when a part may be saved, gets 503.
 
-No store remembers plain writes. So a ticket also lasts only 8 s, on the clock of the server that issued it. A person is slower, so the refusal prints a command that fetches its own ticket.
+Plain writes are guarded by the ticket's [intents](declaring-an-edit.md), which came later, and which end it with a leader's term or a split. A ticket also lasts only 8 s, on the clock of the server that issued it. A person is slower, so the refusal prints a command that fetches its own ticket.
 The age is checked until some call may have been saved. A bound on its whole life would leave edits half done.
 
 **Wrong guesses.** Both came from the sweep, which takes an emptied series out of the table within milliseconds.

@@ -1,7 +1,7 @@
 # What no protocol can end
 
 **Problem.** The README listed seven ways to lose data or to answer wrongly for which no fix had been found, each with a test that was expected to fail. A list like that cannot tell a reader what is a bug and what is a limit.
-A design review (a model) argued that none of them can be ended. We tried to break each argument, and what held became the [four assumptions](../docs/guarantees.md#the-four-assumptions).
+A design review (a model) argued that none of them can be ended. We tried to break each argument, and what seemed to hold became four assumptions in the [guarantees](../docs/guarantees.md). The one about edits has since been refuted.
 
 The bar was that killing, pausing, cutting off or restarting nodes, and one old or empty disk, may never be enough. Each case must need a second bad disk or an operator's act. Its test must assert what happens then.
 
@@ -59,16 +59,12 @@ A lease helps only if that side has no map of its own, and a dead map would then
 
 ## An edit without an answer may still be running
 
-A server gets an edit and then a write. Either the client gave up and then wrote, and the edit must not land. Or the client still waits while another sender writes, and the edit must land. The messages are the same.
+**This argument was wrong, and the assumption is gone.** We had said: a server gets an edit and then a write. Either the client gave up and then wrote, and the edit must not land. Or the client still waits while another sender writes, and the edit must land. The messages are the same.
 
-| Attempt | Outcome |
-|---|---|
-| Stop when the client's connection closes | A partition or a proxy hides the close, and the edit may be on its way to the shards already. |
-| Refuse an edit if its range has had a write since its ticket | No series that is still being written could ever be deleted. |
-| Let the edit spare samples that are newer than its ticket | Stores would have to keep each sample's place in the log. A repeat of an equal value leaves no sample to mark. |
-| Name and withdraw each attempt | It works, and the commands and the Go client do it. A client that does neither is the case. |
+An independent tester (a model) saw that the edit need not land in the second run. To refuse it is safe in both, and so is to hold the write back. We had dismissed refusal because no live series could then be deleted, which is a matter of progress and not of safety, and has [its own remedies](declaring-an-edit.md).
+The argument also hid a bug: an edit that Sluice itself had answered with 503 [could land later](bugs/an-edit-that-failed-erased-a-later-write.md).
 
-These were reasoned, and not built.
+What holds is narrower. One message that arrives with no exchange before it cannot be dated without trusting clocks. So a named attempt that asks for no ticket begins when it arrives, and its client must withdraw it if no answer comes. Sluice could only refuse all such requests, and with them the commands of the last release.
 
 ## A copy of the disks is no backup of archived days
 

@@ -91,7 +91,7 @@ func (f *deleteFlags) run(cmd *cobra.Command, _ []string) error {
 		return errors.New("nothing was deleted; answer y, or add --yes")
 	}
 
-	response, err := conn.Change(cmd.Context(), fetch.Form(prom.DeletePath, form))
+	response, err := conn.Edit(cmd.Context(), fetch.Form(prom.DeletePath, form))
 	if err != nil {
 		return err
 	}

@@ -103,7 +103,8 @@ func (n *node) enter(rule route.Rule, w http.ResponseWriter, r *http.Request) er
 	case "/api/v1/export", task.RunPath:
 		account.Exports.Add(1)
 	case writeproto.ReplacePath, prom.DeletePath:
-		if r.Header.Get(writeproto.AttemptHeader)+r.Header.Get(writeproto.TicketHeader) != "" { // any other only gets a ticket
+		ticket := r.Header.Get(writeproto.TicketHeader)
+		if ticket != writeproto.NewTicket && r.Header.Get(writeproto.AttemptHeader)+ticket != "" { // any other only gets a ticket
 			account.Edits.Add(1)
 		}
 	}

@@ -42,7 +42,11 @@ type call struct {
 	// pinned says that lastEdit stays as an attempt had it that got no reply.
 	pinned   bool
 	lastEdit wire.Edit
-	// cutoff is that of retention. Only learnLastEdit sets it.
+	// keptIntent is that of the last attempt, if the leader has only asked for keys.
+	keptIntent wire.IntentID
+	// withoutIntents is a route on which a replica could not read an intent.
+	withoutIntents *route
+	// cutoff is that of retention. Only visitLeaders sets it.
 	cutoff int64
 
 	attempts int
@@ -138,6 +142,13 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	if len(sent) == 0 {
 		return true, nil
 	}
+	var own wire.IntentID
+	if len(header.Parts) > 0 {
+		var maySend bool
+		if own, maySend, progress = c.nameIntents(ctx, to, header, message, sent); !maySend {
+			return progress, ctx.Err()
+		}
+	}
 
 	defer c.shard.charges.endAttempt(c.shard.charges.beginAttempt())
 	sentAt := time.Now()
@@ -156,6 +167,9 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	case fault.ReasonOf(err) == fault.Split:
 		c.server.cfg.Topology.LagsBehind(c.replicas()[to.replica])
 		return false, ctx.Err()
+	case wire.IsUnreadable(err) && len(header.Parts) > 0:
+		c.goWithoutIntents(to)
+		return true, nil
 	case fault.Is(err, fault.BadRequest):
 		return false, err
 	case isTurnedAway(err):
@@ -192,8 +206,10 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	case wire.KeysNeeded:
 		changed, refused := c.includeKeys(message, sent, reply.Unknown)
 		if len(refused) == 0 || reply.Term != to.term || !c.confirmTerm(ctx, to, header) {
+			c.keptIntent = own
 			return changed, nil
 		}
+		c.server.endAll(declarations{c.shard.number: own}) // the items are about to move
 		for s, ids := range refused {
 			s.refuseNew(ids)
 		}
@@ -206,6 +222,8 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	case wire.Withdrawn:
 		c.dropWithdrawn(reply)
 		return true, nil
+	case wire.Lapsed:
+		return c.dropLapsed(func(id wire.IntentID) bool { return slices.Contains(reply.Intents, id) }), nil
 	case wire.NotLeader:
 		return reply.Leader != wire.NoLeader && reply.Term > to.term, nil
 	default:
@@ -229,7 +247,7 @@ func (c *call) overtaken() error {
 
 // nextHeader returns all of the next attempt but its payload.
 func (c *call) nextHeader(to route) wire.WriteRequest {
-	// A deletion may be repeated at will: whatever it then removes was written while it was under way.
+	// A deletion may be repeated at will, since its intent guards what was written after it began.
 	if !c.pinned || c.queue.kind == wire.Delete {
 		c.lastEdit = to.lastEdit
 	}
@@ -237,6 +255,9 @@ func (c *call) nextHeader(to route) wire.WriteRequest {
 	header.Modulus, header.Comparison = c.server.cfg.Topology.Snapshot().ModulusOf(c.queue.residue), c.comparison()
 	if c.shard.needsAttempts.Load() {
 		header.NamesAttempts, header.Attempts = true, c.clientAttempts()
+	}
+	if c.takesIntents(to) {
+		header.Parts = make([]wire.Part, len(c.spans)) // nameIntents fills them in
 	}
 	return header
 }

@@ -33,6 +33,8 @@ func (c *Coordinator) Delete(ctx context.Context, deletion wire.Deletion) error 
 	switch {
 	case cause == nil, ctx.Err() != nil, errors.Is(cause, ErrWithdrawn):
 		return cause
+	case errors.Is(cause, errLapsed): // unlike a shard that is away, this is worth a retry at once
+		return missing(fault.Unavailable, "the deletion may have missed shards %v: %v", missed, cause)
 	case !fault.Is(cause, fault.BadRequest):
 		return missing(fault.ShardUnavailable, "the deletion may have missed shards %v, so run it again: %v", missed, cause)
 	case len(missed) < len(shards):

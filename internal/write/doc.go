@@ -20,6 +20,12 @@
 //
 // When the server's own link is full, new requests stand in line before any part is sent, and fail after 15 s there.
 //
+// # Edits
+//
+// A deletion or replacement changes only samples that were saved before it began. It begins by declaring its intent to each
+// leader (intent.go), either when its ticket is issued (ticket.go) or before each call. So no call that is still on its way
+// when the edit fails can change a later write.
+//
 // # Gathering
 //
 // A busy server sends each shard one call a period, which is 0.56 ms for each shard of the cluster, and 450 ms at most.

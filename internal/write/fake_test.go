@@ -53,6 +53,8 @@ type fakeShard struct {
 	reading [topology.Replicas]bool
 	// putsOffDeletions answers them with Busy.
 	putsOffDeletions bool
+	// knowsNoIntents has it answer as release cb4f9845 does.
+	knowsNoIntents bool
 
 	values         map[series.ID]map[int64]uint64
 	hasWithdrawn   bool
@@ -122,7 +124,11 @@ func (f *fakeCluster) Call(ctx context.Context, to *topology.Node, method string
 	s, intercept := f.shards[to.Shard], f.intercept
 	frozen := s.frozen[to.Replica] || request.Relay && s.leader != wire.NoLeader && s.cutOff[s.leader]
 	frozen = frozen || s.cutOff[to.Replica]
+	isUnreadable := s.knowsNoIntents && (request.Kind == wire.Declare || len(request.Parts) > 0)
 	f.mu.Unlock()
+	if isUnreadable {
+		return nil, fault.New(fault.BadRequest, "malformed write")
+	}
 	if frozen {
 		timing.Sleep(ctx, linkTimeout)
 		return nil, cmp.Or(ctx.Err(), error(fault.New(fault.Unavailable, "no answer")))
@@ -131,14 +137,14 @@ func (f *fakeCluster) Call(ctx context.Context, to *topology.Node, method string
 	answer := func() []byte {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		if refusal = f.grown.CheckModulus(request.Modulus, f.grown.Placement().Residue(to.Shard)); refusal != nil && request.Kind != wire.Locate {
+		if refusal = f.grown.CheckModulus(request.Modulus, f.grown.Placement().Residue(to.Shard)); refusal != nil && request.Kind != wire.Locate && request.Kind != wire.Declare {
 			return nil
 		}
 		reply := f.answer(s, to.Replica, request)
 		reply.Leader, reply.Term, reply.LastEdit, reply.Cutoff = s.leader, s.term, s.lastEdit, s.cutoff
 		return reply.Append(nil)
 	}
-	if request.Kind == wire.Locate {
+	if request.Kind == wire.Locate || request.Kind == wire.Declare {
 		return answer(), nil
 	}
 	if f.onCall != nil {
@@ -153,12 +159,16 @@ func (f *fakeCluster) Call(ctx context.Context, to *topology.Node, method string
 }
 
 func (f *fakeCluster) answer(s *fakeShard, replica int, request wire.WriteRequest) wire.WriteReply {
-	s.bytes += len(request.Payload)
+	if request.Kind != wire.Declare {
+		s.bytes += len(request.Payload)
+	}
 	switch {
 	case replica != s.leader && (!request.Relay || s.leader == wire.NoLeader):
 		return wire.WriteReply{Outcome: wire.NotLeader}
 	case request.Kind == wire.Locate:
 		return wire.WriteReply{Outcome: wire.Leading}
+	case request.Kind == wire.Declare:
+		return wire.WriteReply{Outcome: wire.Declared, Intents: []wire.IntentID{1}}
 	case s.lastEdit.MayFollow(request.LastEdit):
 		return wire.WriteReply{Outcome: wire.EditSince}
 	case request.Kind == wire.Delete && s.putsOffDeletions:

@@ -49,6 +49,7 @@ func TestTicketTestsCatchMutants(t *testing.T) {
 		"TestOfTicketedEditsOfTheSameSamplesOneIsSavedWhole":         {"ticket.go", "len(p.scopes) <= 1", "true"},
 		"TestTicketedEditsOfOtherSeriesRunSideBySide":                {"lease.go", "own.claim.mayMeet(earlier.claim)", "true"},
 		"TestTicketedEditsRunAloneOnReplicasThatCannotTellThemApart": {"lease.go", "cannotTell.Store(true)", ""},
+		"TestATicketOfANamedAttemptWorksOnce":                        {"ticket_book.go", "b.remove(i)\n", "\n"},
 		"TestATicketLastsForASlowUpload":                             {"ticket.go", "e.Upload.Truncate(time.Second)", "0"},
 	} {
 		t.Run(test, func(t *testing.T) { requireFailure(t, mutant.New(t, m[0], m[1:]...), test) })

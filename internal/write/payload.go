@@ -18,7 +18,9 @@ const keyLengthBytes = 2
 type sentSpan struct {
 	span
 	// sentTo is how far in the request's items that attempt got, and end how far in its own message.
-	sentTo, end                         uint32
+	sentTo, end uint32
+	// declaredTo is how far in the request's items the call's own intent reaches.
+	declaredTo                          uint32
 	needsKeys, isDeferred, needsArchive bool
 }
 

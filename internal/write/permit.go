@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -15,7 +16,7 @@ const maxQuestions = 16
 
 type permitKey struct{}
 
-// A permit is a ticket that has been redeemed.
+// A permit is the redeemed ticket of an edit that names no attempt.
 type permit struct {
 	table     *table
 	scopes    map[int]wire.Scope
@@ -33,10 +34,9 @@ type permit struct {
 	calls int
 }
 
-// newPermit spends a ticket.
-func (c *Coordinator) newPermit(ctx context.Context, ticket wire.Ticket, scope wire.Scope) *permit {
-	asked := time.Now()
-	grant, t := c.redeem(ctx, ticket), c.currentTable()
+// newPermit takes a grant that was asked for at the given time.
+func (c *Coordinator) newPermit(grant wire.Grant, asked time.Time, scope wire.Scope) *permit {
+	t := c.currentTable()
 	return &permit{
 		table: t, scopes: scopesByShard(t.topology, scope), questions: make(chan struct{}, maxQuestions),
 		expires: asked.Add(grant.Left), follows: grant.LastEdits,
@@ -94,41 +94,25 @@ func (p *permit) dropCall() {
 
 // checkAll comes before the first call, so that an edit which is late for one shard changes none.
 func (p *permit) checkAll(ctx context.Context) error {
-	if err := p.table.visitLeaders(ctx, p.scopes, func(c *call, to route) { _ = p.check(ctx, c, to) }); err != nil { // check notes its refusal
-		return err
-	}
-	return p.refusal()
+	err := p.table.visitLeaders(ctx, p.scopes, func(c *call, to route) {
+		id := declarationsOf(ctx)[c.shard.number]
+		if p.check(ctx, c, to) == nil && id != 0 && c.hasLapsed(ctx, id, time.Until(p.expires)+callTimeout) {
+			_ = p.refuse(errLapsed) // both note their refusal
+		}
+	})
+	return cmp.Or(err, p.refusal())
 }
 
 // check fails unless the edit may follow c.lastEdit. Replicas that cannot tell permit nothing.
 func (p *permit) check(ctx context.Context, c *call, to route) error {
 	shard := c.shard.number
-	origin := p.table.topology.Placement().ShardOfHash(uint64(shard)) // another, if it has been split off since the redemption
-	follows, isDated := p.dateOf(shard)
+	follows, isDated := p.dateOf(shard) // a shard that has been split off since has no date
 	question := wire.EditedRequest{Shard: shard, After: follows, Through: c.lastEdit}
-	var isClear bool
-	switch scope, isInScope := p.scopes[origin]; {
-	case !isInScope:
-	case isDated:
-		isClear = follows == c.lastEdit || p.isClear(ctx, c, to, question, scope)
-	case origin != shard:
-		question.After, question.Cut = c.lastEdit, 2*p.table.shards[origin].residue.Modulus
-		isClear = p.wasClearAtCut(ctx, origin, question.Cut) && p.isClear(ctx, c, to, question, scope)
-	}
-	if !isClear {
+	if scope, isInScope := p.scopes[shard]; !isDated || !isInScope || follows != c.lastEdit && !p.isClear(ctx, c, to, question, scope) {
 		return p.refuse(errEditedSince)
 	}
 	p.advance(shard, c.lastEdit)
 	return nil
-}
-
-// wasClearAtCut asks a shard about its edits until its split, which the new half has inherited.
-func (p *permit) wasClearAtCut(ctx context.Context, shard, modulus int) (wasClear bool) {
-	follows, isDated := p.dateOf(shard)
-	err := p.table.visitLeaders(ctx, map[int]wire.Scope{shard: {}}, func(c *call, to route) {
-		wasClear = p.isClear(ctx, c, to, wire.EditedRequest{Shard: shard, After: follows, Through: c.lastEdit, Cut: modulus}, p.scopes[shard])
-	})
-	return wasClear && isDated && err == nil
 }
 
 // isClear reports whether a replica knows that none of a question's edits was in scope.
@@ -183,7 +167,7 @@ func (c *call) sendCounted(ctx context.Context, to route, message []byte) (wire.
 	}
 	reply, err := c.send(ctx, to, message)
 	switch reason := fault.ReasonOf(err); {
-	case err != nil && !isTurnedAway(err) && reason != fault.Split && reason != fault.AttemptsNeeded: // it may be saved
+	case err != nil && !isTurnedAway(err) && reason != fault.Split && reason != fault.AttemptsNeeded && !wire.IsUnreadable(err): // it may be saved
 	case reply.Outcome == wire.Saved: // the edit's later calls may follow its own entry
 		p.advance(c.shard.number, wire.Edit{History: c.lastEdit.History, Index: reply.Position.Index})
 	default:

@@ -24,6 +24,8 @@ type request struct {
 	epoch   uint64
 	// quota is set if the sender's new series are counted.
 	quota *token.SeriesQuota
+	// declared is set for an edit with a ticket.
+	declared declarations
 	// watch and permit are set for an edit that belongs to none.
 	watch   *timing.Watch
 	permit  *permit
@@ -52,7 +54,7 @@ func newRequest(attempt withdrawal.Attempt, source Source) *request {
 // requestFrom returns the request of ctx's client.
 func requestFrom(ctx context.Context, source Source) *request {
 	r := newRequest(AttemptOf(ctx), source)
-	if r.attempt == (withdrawal.Attempt{}) {
+	if r.declared = declarationsOf(ctx); r.attempt == (withdrawal.Attempt{}) {
 		r.watch, r.permit = watchOf(ctx), permitOf(ctx)
 	}
 	return r

@@ -166,6 +166,7 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 	_, _, refusesItem := wire.RefusedItem(err)
 	switch reason := fault.ReasonOf(err); {
 	case !c.shard.route.sameWay(to), fault.Is(err, fault.MemoryBudget), reason == fault.AttemptsNeeded, reason == fault.Split, refusesItem:
+	case wire.IsUnreadable(err):
 	case err == nil && hasMoved && reply.Leader != wire.NoLeader && reply.Term > to.term:
 		c.shard.route = route{replica: reply.Leader, term: reply.Term, lastEdit: reply.LastEdit}
 	case err != nil, hasMoved:

@@ -22,13 +22,13 @@ func ScopeOf(read func(add func(series.Key, *chunk.Samples) bool), reserve func(
 	keyBytes, paid, hasKeys := 0, questionBytes, true
 	var shared selector.Selector
 	read(func(key series.Key, samples *chunk.Samples) bool {
-		canBeSaved := false
+		start, end := series.MaxTime, series.MinTime
 		for i, t := range samples.Times {
 			if t >= series.MinTime && t <= series.MaxTime && !series.IsContested(samples.Values[i]) {
-				scope.Start, scope.End, canBeSaved = min(scope.Start, t), max(scope.End, t), true
+				start, end = min(start, t), max(end, t)
 			}
 		}
-		if !canBeSaved || key.Generated() {
+		if scope.Start, scope.End = min(scope.Start, start), max(scope.End, end); start > end || key.Generated() {
 			return true
 		}
 		if keyBytes == 0 {
@@ -42,12 +42,12 @@ func ScopeOf(read func(add func(series.Key, *chunk.Samples) bool), reserve func(
 			hasKeys = reserve(int64(2*paid)) == nil // with the slices that hold them
 		}
 		if hasKeys {
-			scope.Keys = append(scope.Keys, slices.Clone(key))
+			scope.Keys, scope.KeyTimes = append(scope.Keys, slices.Clone(key)), append(scope.KeyTimes, [2]int64{start, end})
 		}
 		return true
 	})
 	if !hasKeys {
-		scope.Keys, scope.Selectors = nil, []selector.Selector{shared}
+		scope.Keys, scope.KeyTimes, scope.Selectors = nil, nil, []selector.Selector{shared}
 	}
 	return scope
 }
@@ -55,14 +55,16 @@ func ScopeOf(read func(add func(series.Key, *chunk.Samples) bool), reserve func(
 // scopesByShard returns each shard's part of a scope, if it has one.
 func scopesByShard(t *topology.Topology, whole wire.Scope) map[int]wire.Scope {
 	parts, part := make(map[int]wire.Scope), whole
-	if part.Keys = nil; len(whole.Selectors) > 0 {
+	if part.Keys, part.KeyTimes = nil, nil; len(whole.Selectors) > 0 {
 		for _, shard := range t.ShardsFor(whole.Selectors) {
 			parts[shard] = part
 		}
 	}
-	for _, key := range whole.Keys {
+	for i, key := range whole.Keys {
 		shard := t.Placement().ShardOfHash(t.Placement().Hash(key))
-		part.Keys = append(parts[shard].Keys, key) //nolint:gocritic // it is stored on the next line
+		start, end := whole.TimesOf(i)
+		part.Keys, part.KeyTimes = parts[shard].Keys, parts[shard].KeyTimes
+		part.Keys, part.KeyTimes = append(part.Keys, key), append(part.KeyTimes, [2]int64{start, end})
 		parts[shard] = part
 	}
 	return parts

@@ -11,7 +11,7 @@ import (
 )
 
 // longPause is how long this server may hold up an edit that names no attempt. Its client may then have given up, and
-// made a correction by a plain write, which no ticket shows: see journal/refusing-a-stale-edit.md.
+// made a correction by a plain write. A leader that knows intents guards that write, but one of release cb4f9845 does not.
 const longPause = time.Second
 
 var errStale = fault.New(fault.Unavailable,

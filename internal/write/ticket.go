@@ -15,14 +15,16 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/withdrawal"
 )
 
-// An edit that names no attempt cannot be withdrawn, and a proxy may deliver it after its client has given up and made
-// a correction. So its first request only gets a ticket, which stands for each shard's last edit. The second takes effect
-// only if no edit since then was of the same samples. A replica tells that up to some edit, each call names that one,
-// and the leader refuses the call after any later. See journal/tickets-for-late-requests.md.
+// A proxy may deliver an edit after its client has given up, and has written to its range or edited that again. So the first
+// request of an edit only gets a ticket, which stands for the edit's intent on each shard (see intent.go). The second takes
+// effect only under those intents. A ticket works once, and only briefly.
 //
-// A correction may also be a plain write, which no shard remembers. So a ticket works once, and only briefly.
+// An edit that names no attempt cannot be withdrawn either. So its ticket also stands for each shard's last edit, and it takes
+// effect only if no edit since then was of the same samples. A replica tells that up to some edit, each call names that one,
+// and the leader refuses the call after any later. See journal/tickets-for-late-requests.md.
 const (
 	ticketLifetime = 8 * time.Second
 	// slowestUpload is in bytes a second. A proxy that buffers a body hides how long that took.
@@ -48,7 +50,8 @@ func (e *TicketError) Error() string { return e.Cause.Error() }
 
 // An Edit is a deletion or replacement that needs a ticket.
 type Edit struct {
-	Scope wire.Scope
+	Scope      wire.Scope
+	IsDeletion bool
 	// Hash tells it from any other.
 	Hash [sha256.Size]byte
 	// A replacement has a body of BodyBytes, which took Upload to arrive.
@@ -65,31 +68,57 @@ func (e Edit) lifetime() time.Duration {
 
 // WithTicket runs an edit if ticket is valid for it. Otherwise it returns a *TicketError, unless the edit is refused whole anyway.
 func (c *Coordinator) WithTicket(ctx context.Context, ticket string, e Edit) error {
+	isNamed := AttemptOf(ctx) != withdrawal.Attempt{}
 	if len(e.Scope.Selectors)+len(e.Scope.Keys) == 0 { // it can change nothing
-		if err := e.Run(ctx); err != nil {
+		if err := e.Run(ctx); err != nil || isNamed {
 			return err
 		}
 		e.Run = func(context.Context) error { return nil }
 	}
 	cause := errNoTicket
 	if ticket != "" {
-		p := c.newPermit(ctx, wire.Ticket{Name: ticket, Request: e.Hash}, e.Scope)
-		err := c.runPermitted(ctx, p, e)
-		if cause = p.refusalOfAll(); err == nil || cause == nil {
+		var err error
+		if cause, err = c.runWithTicket(ctx, wire.Ticket{Name: ticket, Request: e.Hash}, e, isNamed); cause == nil {
 			return err
 		}
 	}
+	var grant wire.Grant
 	t := c.currentTable()
-	lastEdits, cutoff, err := t.lastEdits(ctx, e)
-	if err != nil {
+	if !isNamed {
+		lastEdits, cutoff, err := t.lastEdits(ctx, e)
+		if err != nil {
+			return err
+		}
+		if grant.LastEdits = lastEdits; len(lastEdits) > 0 && e.Scope.End < cutoff {
+			return e.Run(context.WithValue(ctx, permitKey{}, &permit{expiredAt: cutoff}))
+		}
+	}
+	var err error
+	if grant.Intents, err = c.declareAll(ctx, t, e); err != nil {
 		return err
 	}
-	if len(lastEdits) > 0 && e.Scope.End < cutoff {
-		return e.Run(context.WithValue(ctx, permitKey{}, &permit{expiredAt: cutoff}))
-	}
 	next := wire.Ticket{Name: rand.Text() + "." + c.cfg.Name, Request: e.Hash}
-	c.tickets.issue(next, e.lifetime(), lastEdits)
+	c.tickets.issue(next, e.lifetime(), grant)
 	return &TicketError{cause, next.Name, e.lifetime()}
+}
+
+// runWithTicket spends a ticket on an edit. It returns either why that needs a new one, or else the edit's outcome.
+func (c *Coordinator) runWithTicket(ctx context.Context, ticket wire.Ticket, e Edit, isNamed bool) (refusal, outcome error) {
+	asked := time.Now()
+	grant := c.redeem(ctx, ticket)
+	defer c.endAll(grant.Intents)
+	ctx = context.WithValue(ctx, declarationsKey{}, grant.Intents)
+	switch {
+	case grant.Left == 0:
+		return errSpentTicket, nil
+	case isNamed:
+		return nil, e.Run(ctx)
+	}
+	p := c.newPermit(grant, asked, e.Scope)
+	if err := c.runPermitted(ctx, p, e); err != nil {
+		return p.refusalOfAll(), err
+	}
+	return nil, nil
 }
 
 func (c *Coordinator) runPermitted(ctx context.Context, p *permit, e Edit) error {
@@ -144,18 +173,29 @@ func (c *call) confirmCutoff(ctx context.Context, to route) int64 {
 
 // visitLeaders visits some shards at once, each with a call that has its leader's last edit.
 func (t *table) visitLeaders(ctx context.Context, scopes map[int]wire.Scope, visit func(*call, route)) error {
+	return t.callEach(ctx, scopes, func(c *call) error {
+		to, reply, err := c.askLeader(ctx, wire.Locate, nil)
+		if err == nil {
+			c.lastEdit, c.cutoff = reply.LastEdit, cmp.Or(reply.Cutoff, series.MinTime)
+			visit(c, to)
+		}
+		return err
+	})
+}
+
+// newCall returns one without spans, for questions to a shard's leader.
+func (t *table) newCall(shard int) *call {
+	q := t.queue(wire.Delete, shard)
+	return &call{server: q.server, shard: q.shard, queue: q, began: time.Now()}
+}
+
+// callEach runs ask for some shards at once. Its error lists those for which that has failed.
+func (t *table) callEach(ctx context.Context, scopes map[int]wire.Scope, ask func(*call) error) error {
 	shards := slices.Sorted(maps.Keys(scopes))
 	failures := make([]error, len(shards))
 	var visits sync.WaitGroup
 	for i, shard := range shards {
-		visits.Go(func() {
-			q := t.queue(wire.Delete, shard)
-			c := &call{server: q.server, shard: q.shard, queue: q, began: time.Now()}
-			to, err := c.learnLastEdit(ctx)
-			if failures[i] = err; err == nil {
-				visit(c, to)
-			}
-		})
+		visits.Go(func() { failures[i] = ask(t.newCall(shard)) })
 	}
 	visits.Wait()
 	var missed []int
@@ -171,8 +211,9 @@ func (t *table) visitLeaders(ctx context.Context, scopes map[int]wire.Scope, vis
 	return missing(fault.ShardUnavailable, "nothing was changed, since shards %v cannot be reached: %v", missed, cause)
 }
 
-// learnLastEdit sets c.lastEdit and c.cutoff. It waits for a leader as long as a write would, but appends nothing, so it works on a full disk.
-func (c *call) learnLastEdit(ctx context.Context) (route, error) {
+// askLeader sends a Locate or a Declare, until a leader answers or a replica cannot read it. It waits for a leader as long as
+// a write would, but appends nothing, so it works on a full disk.
+func (c *call) askLeader(ctx context.Context, kind wire.Kind, payload []byte) (route, wire.WriteReply, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	alarm := time.AfterFunc(patience, func() {
@@ -186,12 +227,16 @@ func (c *call) learnLastEdit(ctx context.Context) (route, error) {
 	for backoff := (timing.Backoff{Min: minPause, Max: maxPause}); ; timing.Sleep(ctx, backoff.Next()) {
 		to, err := c.findRoute(ctx)
 		if err != nil {
-			return to, context.Cause(ctx)
+			return to, wire.WriteReply{}, context.Cause(ctx)
 		}
-		reply, err := c.send(ctx, to, wire.WriteRequest{Shard: c.shard.number, Kind: wire.Locate, Relay: to.isRelayed()}.Append(nil))
-		if err == nil && reply.Outcome == wire.Leading {
-			c.lastEdit, c.cutoff = reply.LastEdit, cmp.Or(reply.Cutoff, series.MinTime)
-			return to, nil
+		reply, err := c.send(ctx, to, c.message(to, kind, payload))
+		if err == nil && reply.Outcome != wire.NotLeader || fault.Is(err, fault.BadRequest) {
+			return to, reply, err
 		}
 	}
+}
+
+// message encodes a request that appends nothing.
+func (c *call) message(to route, kind wire.Kind, payload []byte) []byte {
+	return wire.WriteRequest{Shard: c.shard.number, Kind: kind, Relay: to.isRelayed(), Payload: payload}.Append(nil)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A server forgets its oldest tickets beyond about 2 MB. Each counts for its shards and ticketOverhead more.
+	// A server forgets its oldest tickets beyond about 3 MB. Each counts for its shards and ticketOverhead more.
 	maxTicketShards, ticketOverhead = 40_000, 8
 	// redeemTimeout is for the server that has issued a ticket. Without its answer the client gets a new one.
 	redeemTimeout = 2 * time.Second
@@ -28,22 +28,22 @@ type ticketBook struct {
 
 type ticket struct {
 	wire.Ticket
-	expires   time.Time
-	lastEdits map[int]wire.Edit
+	expires time.Time
+	grant   wire.Grant
 }
 
-func (b *ticketBook) issue(t wire.Ticket, lifetime time.Duration, lastEdits map[int]wire.Edit) {
+func (b *ticketBook) issue(t wire.Ticket, lifetime time.Duration, grant wire.Grant) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for len(b.open) > 0 && (b.shards > maxTicketShards || time.Now().After(b.open[0].expires)) {
 		b.remove(0)
 	}
-	b.open = append(b.open, ticket{t, time.Now().Add(lifetime), lastEdits})
-	b.shards += len(lastEdits) + ticketOverhead
+	b.open = append(b.open, ticket{t, time.Now().Add(lifetime), grant})
+	b.shards += len(grant.Intents) + ticketOverhead
 }
 
 func (b *ticketBook) remove(i int) {
-	b.shards -= len(b.open[i].lastEdits) + ticketOverhead
+	b.shards -= len(b.open[i].grant.Intents) + ticketOverhead
 	b.open = slices.Delete(b.open, i, i+1)
 }
 
@@ -52,13 +52,14 @@ func (b *ticketBook) redeem(_ *topology.Node, shown wire.Ticket) (grant wire.Gra
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if i := slices.IndexFunc(b.open, func(t ticket) bool { return t.Ticket == shown && time.Now().Before(t.expires) }); i >= 0 {
-		grant = wire.Grant{LastEdits: b.open[i].lastEdits, Left: time.Until(b.open[i].expires)}
+		grant = b.open[i].grant
+		grant.Left = time.Until(b.open[i].expires)
 		b.remove(i)
 	}
 	return grant, nil
 }
 
-// redeem spends a ticket of any server. It returns no edits if that cannot be done.
+// redeem spends a ticket of any server. It returns an empty grant if that cannot be done.
 func (c *Coordinator) redeem(ctx context.Context, t wire.Ticket) (grant wire.Grant) {
 	ctx, cancel := context.WithTimeout(ctx, redeemTimeout)
 	defer cancel()

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/model/withdrawal"
 )
 
 func (f *fakeCluster) replacing(all []Series) Edit {
@@ -45,6 +46,34 @@ func TestATicketLastsForASlowUpload(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATicketOfANamedAttemptWorksOnce(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		ctx, e := WithAttempt(f.t.Context(), withdrawal.Attempt{Epoch: withdrawal.FirstEpoch}), f.replacing(scrape(0, 1, 1, 1))
+		refusal, ok := errors.AsType[*TicketError](f.WithTicket(ctx, "new", e))
+		if !ok || f.shards[0].entries > 0 {
+			t.Fatalf("its first request gets no ticket, and has made %d entries", f.shards[0].entries)
+		}
+		if first, second := f.WithTicket(ctx, refusal.Ticket, e), f.WithTicket(ctx, refusal.Ticket, e); first != nil || second == nil {
+			t.Errorf("with the ticket it gets %v, and then %v", first, second)
+		}
+	})
+}
+
+// Such a leader knows no intents, and one may take the lead at any time during an upgrade.
+func TestEditsGoOnBesideALeaderOfTheLastRelease(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		e := f.replacing(scrape(0, 1, 1, 1))
+		ticket := f.offer(e, "")
+		f.change(0, func(s *fakeShard) { s.knowsNoIntents = true })
+		if ticket = f.offer(e, ticket); ticket == "" {
+			t.Fatal("a ticket counts although nobody has its intent")
+		}
+		if ticket, err := f.offer(e, ticket), e.Run(f.t.Context()); ticket != "" || err != nil || f.shards[0].entries != 2 {
+			t.Errorf("two edits make %d entries, the ticket %q and the error %v", f.shards[0].entries, ticket, err)
+		}
+	})
 }
 
 func TestAnEditDoesNotBeginAfterItsTicketsTime(t *testing.T) {

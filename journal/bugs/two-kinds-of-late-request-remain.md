@@ -1,6 +1,6 @@
 # Two kinds of late request could still land
 
-**Class:** loss. **State:** fixed for admin requests. For edits it is a stated assumption.
+**Class:** loss. **State:** fixed. For edits it was a stated assumption at first, and is now [fixed too](an-edit-that-failed-erased-a-later-write.md).
 
 **Found by** the model that built [the tickets](../tickets-for-late-requests.md), by reading them.
 
@@ -11,7 +11,7 @@ And an admin request without a ticket, from cbf88cf3's `sluice` or from `curl`, 
 
 **Fix.** An admin order without a ticket now gets 428. The commands of the last release send tickets.
 
-An edit without an answer may still be running, as a timed-out statement may in any database. The server sees the same messages whether the client has given up and written, or still waits while another sender writes.
+For edits we argued, wrongly, that one without an answer may still be running, as a timed-out statement may in any database. The server sees the same messages whether the client has given up and written, or still waits while another sender writes.
 We tried to break that argument, on paper:
 
 | Idea | Why it fails |
@@ -24,4 +24,4 @@ We tried to break that argument, on paper:
 
 A client that names its attempts can withdraw them, and the commands and the Go client do.
 
-**Test.** `TestAnOrderWithoutATicketIsRefused`. `TestAnUnansweredEditMayFollowAPlainWriteUntilItIsRepeated` shows what the edit does, and that repeating it ends the danger.
+**Test.** `TestAnOrderWithoutATicketIsRefused`. `TestAnUnansweredEditChangesNothingThatWasConfirmedSinceItsTicket`.

@@ -5,6 +5,8 @@ const (
 	AttemptHeader = "X-Sluice-Attempt"
 	// TicketHeader holds what a server has issued to date an edit, so that a late copy of it can be refused.
 	TicketHeader = "X-Sluice-Ticket"
+	// NewTicket is the value of that header which asks for one. A server of release cb4f9845 carries out a named attempt at once instead.
+	NewTicket = "new"
 	// AdminTicketHeader is the same for a request that changes the cluster.
 	AdminTicketHeader = "X-Sluice-Admin-Ticket"
 	// OvertakenHeader marks the refusal of such a ticket because another order has succeeded since it was issued.

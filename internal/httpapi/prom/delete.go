@@ -82,7 +82,9 @@ func (s *server) deleteSeries(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	err = s.withTicket(r.Context(), r.Header.Get(writeproto.TicketHeader), write.Edit{Scope: scope, Hash: sha256.Sum256(text), Run: carryOut})
+	err = s.withTicket(r.Context(), r.Header.Get(writeproto.TicketHeader), write.Edit{
+		Scope: scope, IsDeletion: true, Hash: sha256.Sum256(text), Run: carryOut,
+	})
 	return ticket.Offer(w, r, err, curlData(form))
 }
 

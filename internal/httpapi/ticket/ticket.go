@@ -1,8 +1,8 @@
-// Package ticket is the HTTP side of the tickets that date a plain deletion or replacement.
+// Package ticket is the HTTP side of the tickets that date a deletion or replacement.
 //
-// A copy of an edit that was held up in the network must not undo a later write. Sluice's own
-// clients name each attempt, and withdraw it if they get no answer. Any other client is first
-// answered with 428 and a short-lived ticket, and repeats its request with that ticket.
+// A copy of an edit that was held up in the network must not undo a later write. So a client is first
+// answered with 428 and a short-lived ticket, and repeats its request with that ticket. One that names
+// its attempts, and so can withdraw them, gets a ticket only if it asks. Sluice's own clients do both.
 // Package write issues and checks the tickets; this package words the answer.
 //
 // For example, a plain POST to delete_series changes nothing, and [Offer] answers it with the header X-Sluice-Ticket
@@ -27,8 +27,10 @@ import (
 // A Runner carries out an edit if its ticket is good. It is write.Coordinator.WithTicket, except in tests.
 type Runner func(ctx context.Context, ticket string, edit write.Edit) error
 
-// IsNeeded reports whether an edit lacks the other protection against a late copy, a name to withdraw it by.
-func IsNeeded(r *http.Request) bool { return write.AttemptOf(r.Context()) == withdrawal.Attempt{} }
+// IsNeeded reports whether an edit asks for a ticket, or lacks the other protection against a late copy, a name to withdraw it by.
+func IsNeeded(r *http.Request) bool {
+	return r.Header.Get(writeproto.TicketHeader) != "" || write.AttemptOf(r.Context()) == withdrawal.Attempt{}
+}
 
 // Offer turns a *write.TicketError into its answer, and returns any other error as it is. data is curl's option for the body.
 func Offer(w http.ResponseWriter, r *http.Request, err error, data string) error {

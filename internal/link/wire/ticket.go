@@ -8,7 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// The calls for the ticket of an edit that names no attempt.
+// The calls for the ticket of an edit.
 const (
 	// RedeemTicket goes to the query server that has issued it, which then forgets it: Ticket → Grant,
 	// which is empty if the ticket is unknown, spent or expired.
@@ -27,10 +27,13 @@ type Ticket struct {
 	Request [sha256.Size]byte
 }
 
-// A Grant has each shard's last edit when a ticket was issued, and the time that is left of the ticket.
+// A Grant is what a ticket stands for, and the time that is left of it.
 type Grant struct {
+	// LastEdits has each shard's last edit when the ticket was issued. A ticket for a named attempt has none.
 	LastEdits map[int]Edit
-	Left      time.Duration
+	// Intents has the edit's intent on each shard, or 0 where the leader knows none. A server of release cb4f9845 gives none.
+	Intents map[int]IntentID
+	Left    time.Duration
 }
 
 // A LeaseRequest takes or renews a lease, or its place in the line. With no time, it gives that up.
@@ -46,6 +49,16 @@ type Scope struct {
 	Selectors  []selector.Selector `json:",omitempty"`
 	Keys       []series.Key        `json:",omitempty"`
 	Start, End int64
+	// KeyTimes, if set, has a closer start and end for each key. It stays on its server.
+	KeyTimes [][2]int64 `json:"-"`
+}
+
+// TimesOf returns the start and end for the key at an index.
+func (s Scope) TimesOf(key int) (start, end int64) {
+	if s.KeyTimes == nil {
+		return s.Start, s.End
+	}
+	return s.KeyTimes[key][0], s.KeyTimes[key][1]
 }
 
 // An EditedRequest asks about a shard's edits after one, and at least through another.
@@ -53,6 +66,6 @@ type EditedRequest struct {
 	Shard          int
 	After, Through Edit
 	Scope          Scope
-	// Cut, if set, is the modulus of the shard's last split. The old half then answers up to that, and the new half from there on.
+	// Cut is set by a server of release cb4f9845 that asks across a split. The answer is then always true.
 	Cut int `json:",omitzero"`
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"math"
+	"strings"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -57,6 +58,8 @@ const (
 	Locate
 	// Withdraw has the shard refuse, from now on, the attempts that withdrawal.Append has put in its payload.
 	Withdraw
+	// Declare opens, renews or ends the Intent in its payload, and appends nothing. A leader answers Declared or Lapsed.
+	Declare
 )
 
 // IsEdit reports whether the kind changes saved samples.
@@ -108,7 +111,10 @@ type WriteRequest struct {
 	// asked: from its first withdrawal on, a shard answers all other requests with ErrAttemptsNeeded.
 	NamesAttempts bool
 	Attempts      []withdrawal.Attempt
-	Payload       []byte
+	// Parts say under which intents an edit is sent. The leader appends nothing unless all are open.
+	// Servers of release cb4f9845 send none, and its replicas can read neither these nor Declare: see IsUnreadable.
+	Parts   []Part
+	Payload []byte
 }
 
 const (
@@ -124,7 +130,8 @@ const (
 	flagAttempts
 	flagLongEdit
 	flagModulus
-	allFlags = flagRelay | flagAttempts | flagLongEdit | flagModulus
+	flagParts
+	allFlags = flagRelay | flagAttempts | flagLongEdit | flagModulus | flagParts
 )
 
 // HeaderBytes returns what the encoded request holds before its payload.
@@ -135,6 +142,9 @@ func (r WriteRequest) HeaderBytes() int {
 	}
 	if r.Modulus != 0 {
 		bytes += modulusBytes
+	}
+	if len(r.Parts) > 0 {
+		bytes += countBytes + len(r.Parts)*partBytes
 	}
 	if r.NamesAttempts {
 		bytes += countBytes + len(r.Attempts)*withdrawal.AttemptBytes
@@ -159,9 +169,18 @@ func (r WriteRequest) Append(dst []byte) []byte {
 	if r.Modulus != 0 {
 		flags |= flagModulus
 	}
+	if len(r.Parts) > 0 {
+		flags |= flagParts
+	}
 	dst = r.LastEdit.appendHistory(append(dst, flags, byte(min(r.Linger.Milliseconds(), math.MaxUint8))))
 	if r.Modulus != 0 {
 		dst = le.AppendUint32(dst, uint32(r.Modulus))
+	}
+	if len(r.Parts) > 0 {
+		dst = le.AppendUint32(dst, uint32(len(r.Parts)))
+		for _, part := range r.Parts {
+			dst = le.AppendUint32(le.AppendUint64(dst, uint64(part.Intent)), part.End)
+		}
 	}
 	if r.NamesAttempts {
 		dst = withdrawal.Append(le.AppendUint32(dst, uint32(len(r.Attempts))), r.Attempts...)
@@ -184,7 +203,7 @@ func KindOf(request []byte) Kind { return Kind(request[shardBytes]) }
 
 // parseAfterShard reads the part of a WriteRequest that follows its shard and its Comparison.
 func parseAfterShard(shard int, src []byte) (r WriteRequest, err error) {
-	if len(src) < fixedHeaderBytes || Kind(src[0]) < Samples || Kind(src[0]) > Withdraw || src[flagsAt] > allFlags {
+	if len(src) < fixedHeaderBytes || Kind(src[0]) < Samples || Kind(src[0]) > Declare || src[flagsAt] > allFlags {
 		return WriteRequest{}, malformed("write")
 	}
 	lastEdit, rest, ok := parseEdit(le.Uint64(src[1:]), src[flagsAt]&flagLongEdit != 0, src[fixedHeaderBytes:])
@@ -201,6 +220,11 @@ func parseAfterShard(shard int, src []byte) (r WriteRequest, err error) {
 		}
 		r.Modulus, rest = int(le.Uint32(rest)), rest[modulusBytes:]
 	}
+	if src[flagsAt]&flagParts != 0 {
+		if r.Parts, rest, ok = cutParts(rest); !ok {
+			return WriteRequest{}, malformed("list of intents")
+		}
+	}
 	if r.NamesAttempts {
 		if len(rest) < countBytes || int64(le.Uint32(rest))*withdrawal.AttemptBytes > int64(len(rest)-countBytes) {
 			return WriteRequest{}, malformed("list of attempts")
@@ -209,6 +233,24 @@ func parseAfterShard(shard int, src []byte) (r WriteRequest, err error) {
 	}
 	r.Payload = src[r.HeaderBytes()-shardBytes:]
 	return r, err
+}
+
+// cutParts takes a list of at least one part off src.
+func cutParts(src []byte) (parts []Part, rest []byte, ok bool) {
+	if len(src) < countBytes || le.Uint32(src) == 0 || int64(le.Uint32(src))*partBytes > int64(len(src)-countBytes) {
+		return nil, nil, false
+	}
+	parts, rest = make([]Part, le.Uint32(src)), src[countBytes:]
+	for i := range parts {
+		parts[i], rest = Part{IntentID(le.Uint64(rest)), le.Uint32(rest[intentIDBytes:])}, rest[partBytes:]
+	}
+	return parts, rest, true
+}
+
+// IsUnreadable reports whether a replica has refused a WriteRequest for a kind or a flag that its release does not know.
+// Release cb4f9845 says so only by its message.
+func IsUnreadable(err error) bool {
+	return fault.Is(err, fault.BadRequest) && strings.HasSuffix(fault.From(err).Message, "malformed write")
 }
 
 // An Outcome says what became of a WriteRequest. All but Saved promise that nothing was appended.
@@ -230,6 +272,10 @@ const (
 	Leading
 	// Withdrawn means that the shard refuses the attempts in Refused.
 	Withdrawn
+	// Declared means that the one intent in Intents is open.
+	Declared
+	// Lapsed means that those in Intents are not.
+	Lapsed
 )
 
 // NoLeader is the Leader of a replica that knows none.
@@ -266,6 +312,8 @@ type WriteReply struct {
 	// Refused lists attempts, for Withdrawn. Epoch is then the earliest that the shard takes.
 	Refused []withdrawal.Attempt
 	Epoch   uint64
+	// Intents are for Declared and Lapsed.
+	Intents []IntentID
 }
 
 const (
@@ -300,6 +348,9 @@ func (r WriteReply) Append(dst []byte) []byte {
 	if r.Outcome == Withdrawn {
 		return withdrawal.Append(le.AppendUint64(dst, r.Epoch), r.Refused...)
 	}
+	for _, id := range r.Intents {
+		dst = le.AppendUint64(dst, uint64(id))
+	}
 	for _, item := range r.Unknown {
 		dst = le.AppendUint32(dst, uint32(item))
 	}
@@ -325,7 +376,7 @@ func ParseWriteReply(src []byte) (WriteReply, error) {
 		LastEdit: lastEdit,
 		Cutoff:   int64(le.Uint64(src[18:])),
 	}
-	isSound = isSound && r.Outcome >= Saved && r.Outcome <= Withdrawn && r.Leader >= NoLeader && r.Leader < topology.Replicas
+	isSound = isSound && r.Outcome >= Saved && r.Outcome <= Lapsed && r.Leader >= NoLeader && r.Leader < topology.Replicas
 	if !isSound || !r.readLists(int64(le.Uint32(src[26:])), lists) {
 		return WriteReply{}, malformed("reply to a write")
 	}
@@ -341,6 +392,12 @@ func (r *WriteReply) readLists(unknown int64, src []byte) (ok bool) {
 		refused, err := withdrawal.Decode(src[epochBytes:])
 		r.Epoch, r.Refused = le.Uint64(src), refused
 		return err == nil
+	}
+	if r.Outcome == Declared || r.Outcome == Lapsed {
+		for ; len(src) >= intentIDBytes; src = src[intentIDBytes:] {
+			r.Intents = append(r.Intents, IntentID(le.Uint64(src)))
+		}
+		return unknown == 0 && len(src) == 0 && len(r.Intents) > 0
 	}
 	if refusals := int64(len(src)) - unknown*unknownBytes; refusals < 0 || refusals%refusalBytes != 0 {
 		return false

@@ -23,6 +23,7 @@ func TestAnEditAfterAnOldOverrideTravelsAsItsReleaseReadsIt(t *testing.T) {
 func FuzzWriteRequest(f *testing.F) {
 	f.Add(WriteRequest{Kind: Replace, LastEdit: Edit{Index: 7}, Payload: []byte("batch")}.Append(nil))
 	named := WriteRequest{Shard: 70_000, Modulus: 1 << 17, Kind: Delete, LastEdit: long, NamesAttempts: true, Attempts: attempts, Payload: []byte("{}")}
+	named.Parts = []Part{{Intent: 1 << 63, End: 2}, {End: 2}}
 	if got, err := ParseWriteRequest(named.Append(nil)); err != nil || !reflect.DeepEqual(got, named) {
 		f.Fatalf("%+v came back as %+v: %v", named, got, err)
 	}
@@ -45,6 +46,8 @@ func FuzzWriteReply(f *testing.F) {
 		Refusals: []batch.Refusal{{Item: 7, Reason: batch.Expired}},
 	}, {
 		Outcome: Withdrawn, Refused: attempts, Epoch: 4, LastEdit: long,
+	}, {
+		Outcome: Lapsed, Intents: []IntentID{1 << 63, 3}, LastEdit: long,
 	}} {
 		if got, err := ParseWriteReply(want.Append(nil)); err != nil || !reflect.DeepEqual(got, want) {
 			f.Fatalf("%+v came back as %+v: %v", want, got, err)

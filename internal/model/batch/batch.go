@@ -153,3 +153,17 @@ func AppendDeferred(refusals []Refusal, item int) []Refusal {
 	}
 	return append(refusals, Refusal{Item: item, Reason: Deferred, Count: 1})
 }
+
+// Span returns the size of a batch's first item, and its first and last time.
+func (d *Decoder) Span(batch []byte) (size int, start, end int64, _ error) {
+	size, err := Size(batch)
+	if t, _, isSingle := Sample(batch); err != nil || isSingle {
+		return size, t, t, err
+	}
+	item, _, _ := Cut(batch) // Size has checked it
+	samples, err := d.Decode(item.Run)
+	if err != nil {
+		return 0, 0, 0, err
+	}
+	return size, samples.Times[0], samples.Times[samples.Len()-1], nil
+}

@@ -34,9 +34,12 @@
 // override since. So a repeat never undoes a deletion; such a write gets 503. To make that rare, a deposed leader goes
 // on waiting for its entries, and tells their writers whether they were saved.
 //
+// Each edit names an intent that it has declared before. The leader screens every write against the open intents, and
+// appends an edit only if no write since has met its own. See package intent.
+//
 // A client's withdrawal of a request is an entry in every shard's log. From the first one on, each call must name the
-// clients' attempts that it carries, and the leader refuses those that are withdrawn. An edit with a ticket names no
-// attempt. Its server first asks a replica whether any edit since the ticket was of the same samples, and its call
+// clients' attempts that it carries, and the leader refuses those that are withdrawn. An edit that names no attempt has
+// a ticket. Its server first asks a replica whether any edit since the ticket was of the same samples, and its call
 // names the last edit that the answer covers.
 //
 // # Disks that fail

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -17,7 +16,7 @@ const editedTimeout = 3 * time.Second
 // answerEdited answers wire.EditedSince. A follower can do so too, since it applies the same edits.
 func (r *Replica) answerEdited(_ *topology.Node, req wire.EditedRequest) (mayBeEdited bool, _ error) {
 	s := r.session.Load()
-	if history := s.view.Load().edit(0).History; req.Shard != r.cfg.Self.Shard || req.After.History != history || req.Through.History != history {
+	if history := s.view.Load().edit(0).History; req.Shard != r.cfg.Self.Shard || req.After.History != history || req.Through.History != history || req.Cut != 0 {
 		return true, nil
 	}
 	ctx, cancel := context.WithTimeout(s.Ctx, editedTimeout)
@@ -30,17 +29,8 @@ func (r *Replica) answerEdited(_ *topology.Node, req wire.EditedRequest) (mayBeE
 		return true, err
 	}
 	defer memory.Release()
-	scope, after, through := req.Scope, req.After.Index, uint64(math.MaxUint64)
-	switch cut, modulus := s.store.Load().LastCut(); {
-	case req.Cut == 0:
-	case req.Cut != modulus:
-		return true, nil
-	case req.Shard < modulus/2:
-		through = cut
-	default:
-		after = cut
-	}
-	return s.store.Load().MayHaveEdited(ctx, after, through, scope.Selectors, scope.Keys, scope.Start, scope.End)
+	scope := req.Scope
+	return s.store.Load().MayHaveEdited(ctx, req.After.Index, scope.Selectors, scope.Keys, scope.Start, scope.End)
 }
 
 // answerCutoff answers wire.ConfirmCutoff. A later leader may have taken the cutoff back.

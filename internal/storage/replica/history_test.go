@@ -104,6 +104,8 @@ func (h *history) mayBeReplaced(p point, from time.Time) bool {
 
 func (o *op) savedBefore(t time.Time) bool { return o.outcome == saved && o.ended.Before(t) }
 
+func (o *op) endedBefore(t time.Time) bool { return !o.ended.IsZero() && o.ended.Before(t) }
+
 // settledBefore reports whether o has had all its effect before a time.
 func (o *op) settledBefore(t time.Time) bool {
 	return o.savedBefore(t) || o.outcome == withdrawn && o.ended.Before(t)
@@ -112,7 +114,7 @@ func (o *op) settledBefore(t time.Time) bool {
 // precedes reports whether o cannot take effect after edit. A write that has failed may still take effect
 // later, but not behind an edit that began after the failure. And none takes effect twice.
 func (o *op) precedes(edit *op) bool {
-	return !o.ended.IsZero() && o.ended.Before(edit.began) || !o.seen.IsZero() && o.seen.Before(edit.began)
+	return o.endedBefore(edit.began) || !o.seen.IsZero() && o.seen.Before(edit.began)
 }
 
 // judge says what is wrong with a reading of the samples from cutoff on, which began at the given time and ends now.
@@ -150,7 +152,7 @@ func judgePoint(ops []*op, value float64, held bool, began time.Time) (problem s
 		}
 	}
 	for _, o := range ops {
-		deletes := func(edit *op) bool { return edit.kind == wire.Delete && !edit.settledBefore(o.began) }
+		deletes := func(edit *op) bool { return edit.kind == wire.Delete && !edit.endedBefore(o.began) }
 		if !held && o.kind == wire.Samples && o.outcome == refused && o.ended.Before(began) && !o.isForgiven && !slices.ContainsFunc(ops, deletes) {
 			return fmt.Sprintf("%v was refused for another value", o.value)
 		}
@@ -160,10 +162,11 @@ func judgePoint(ops []*op, value float64, held bool, began time.Time) (problem s
 		if held && o.kind != wire.Samples && source.precedes(o) {
 			return "that was deleted or replaced"
 		}
-		// A saved value gives way only to an edit that may have come after it, and to nothing only by a deletion.
+		// A saved value gives way only to an edit that had not yet returned, with whatever outcome, when the value was sent.
+		// It gives way to nothing only by a deletion.
 		undone := slices.ContainsFunc(ops, func(edit *op) bool {
 			undoes := edit.kind == wire.Delete || edit.kind == wire.Replace && held
-			return undoes && edit != o && edit.outcome != refused && !edit.settledBefore(o.began)
+			return undoes && edit != o && edit.outcome != refused && !edit.endedBefore(o.began)
 		})
 		if o.kind != wire.Delete && !undone {
 			return fmt.Sprintf("%v was saved", o.value)

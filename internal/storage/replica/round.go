@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
 	"kestrelgrid.example/sluice/internal/storage/replica/apply"
 	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
+	"kestrelgrid.example/sluice/internal/storage/replica/intent"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -46,6 +47,9 @@ type proposal struct {
 	startBy time.Time
 	// isRetry says that an earlier verdict on the request was stale.
 	isRetry bool
+	// screening has what its samples do to open intents, and lastTime is what its own intent allowed a deletion.
+	screening *intent.Screening
+	lastTime  int64
 
 	size     int // of either, before any recheck
 	position raft.Position
@@ -74,17 +78,20 @@ type result struct {
 	// refused and epoch are for wire.Withdrawn.
 	refused []withdrawal.Attempt
 	epoch   uint64
+	// lapsed is for wire.Lapsed.
+	lapsed []wire.IntentID
 	// err says that the outcome is unknown, but for the exceptions that wire.Write names.
 	err error
 }
 
 func (r result) reply() wire.WriteReply {
-	return wire.WriteReply{Outcome: r.outcome, Position: wire.Position(r.position), Refused: r.refused, Epoch: r.epoch}
+	return wire.WriteReply{Outcome: r.outcome, Position: wire.Position(r.position), Refused: r.refused, Epoch: r.epoch, Intents: r.lapsed}
 }
 
 // A queue holds the proposals that wait for a round.
 type queue struct {
-	turns turns
+	turns   turns
+	intents intent.Book
 	// pending has the entries that a verdict may have missed.
 	pending     verdict.Pending
 	isSpareUsed [2]atomic.Bool // see reserve
@@ -273,6 +280,7 @@ func (s *session) startRound() {
 			continue
 		}
 		taken += size
+		p.screening.Apply()
 		s.applier.Expect(p.position, p.conclude)
 		if store.IsEdit(p.command) || store.IsWithdrawal(p.command) {
 			r.gate = p.position.Index
@@ -293,6 +301,9 @@ func (s *session) refuse(p *proposal, bytes int) (_ result, refused bool) {
 		// The store has every saved edit by now. So this one was lost, and would shield any late copy.
 		if known, isCurrent := s.view.Load().knownEdits(p.request); isCurrent && known > s.store.Load().LastEdit() {
 			return result{outcome: wire.EditSince}, true
+		}
+		if p.request.Kind == wire.Delete && p.lastTime != s.queue.intents.LastTime(p.request.Parts) { // a write has shortened it
+			return result{position: s.node.Status().Last, isStale: true}, true
 		}
 	}
 	if store.IsWithdrawal(p.command) { // a deletion may have to wait for one, but it frees nothing itself

@@ -279,6 +279,7 @@ func (s *session) synced(began time.Time) {
 func (s *session) closeLog() error {
 	s.Workers.Wait()
 	s.lender.Close()
+	s.queue.intents.EndAll()
 	s.Notify()
 	return s.log.Close()
 }

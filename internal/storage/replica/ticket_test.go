@@ -20,35 +20,35 @@ import (
 	"kestrelgrid.example/sluice/internal/write"
 )
 
-// An unnamedEdit is one that needs a ticket.
-type unnamedEdit struct {
-	scope wire.Scope
-	run   func(context.Context, *write.Coordinator) error
+// A ticketedEdit is one that gets a ticket. It may name an attempt too.
+type ticketedEdit struct {
+	scope               wire.Scope
+	run                 func(context.Context, *write.Coordinator) error
+	isDeletion, isNamed bool
 }
 
-func deleting(d wire.Deletion) unnamedEdit {
+func deleting(d wire.Deletion) ticketedEdit {
 	scope := wire.Scope{Selectors: d.Selectors, Start: d.Start, End: d.End}
-	return unnamedEdit{scope, func(ctx context.Context, w *write.Coordinator) error { return w.Delete(ctx, d) }}
+	return ticketedEdit{scope: scope, isDeletion: true, run: func(ctx context.Context, w *write.Coordinator) error { return w.Delete(ctx, d) }}
 }
 
-func replacing(all ...write.Series) unnamedEdit {
+func replacing(all ...write.Series) ticketedEdit {
 	scope := write.ScopeOf(func(add func(series.Key, *chunk.Samples) bool) {
 		for _, one := range all {
 			add(one.Key, &one.Samples)
 		}
 	}, func(int64) error { return errors.New("no memory for many keys") })
-	return unnamedEdit{scope, func(ctx context.Context, w *write.Coordinator) error { _, err := w.Replace(ctx, all); return err }}
+	return ticketedEdit{scope: scope, run: func(ctx context.Context, w *write.Coordinator) error { _, err := w.Replace(ctx, all); return err }}
 }
 
-func editsOf(p point) map[string]unnamedEdit {
-	return map[string]unnamedEdit{"deletion": deleting(deletion(p.series, p.time, p.time)), "replacement": replacing(p.with(7))}
+func editsOf(p point) map[string]ticketedEdit {
+	return map[string]ticketedEdit{"deletion": deleting(deletion(p.series, p.time, p.time)), "replacement": replacing(p.with(7))}
 }
 
 // offer sends an edit through a server. It returns a new ticket, or none if the edit has taken effect.
-func (s *shard) offer(e unnamedEdit, server int, ticket string) string {
+func (s *shard) offer(e ticketedEdit, server int, ticket string) string {
 	s.t.Helper()
-	w := s.writers[server]
-	err := w.WithTicket(s.t.Context(), ticket, write.Edit{Scope: e.scope, Run: func(ctx context.Context) error { return e.run(ctx, w) }})
+	err := s.deliver(e, server, ticket)
 	if refusal, ok := errors.AsType[*write.TicketError](err); ok {
 		return refusal.Ticket
 	}
@@ -56,7 +56,7 @@ func (s *shard) offer(e unnamedEdit, server int, ticket string) string {
 	return ""
 }
 
-func (s *shard) requireLate(e unnamedEdit, ticket string, want bool) {
+func (s *shard) requireLate(e ticketedEdit, ticket string, want bool) {
 	s.t.Helper()
 	if isRefused := s.offer(e, 1, ticket) != ""; isRefused != want {
 		s.t.Errorf("broken promise: the edit is refused: %t", isRefused)
@@ -75,7 +75,7 @@ func TestATicketEndsWithAnEditOfTheSameSamples(t *testing.T) {
 						s.must(between.run(s.t.Context(), s.writers[0]))
 						s.requireLate(held, ticket, other == x)
 
-						overtaken := unnamedEdit{held.scope, func(ctx context.Context, w *write.Coordinator) error {
+						overtaken := ticketedEdit{scope: held.scope, isDeletion: held.isDeletion, run: func(ctx context.Context, w *write.Coordinator) error {
 							s.must(between.run(s.t.Context(), s.writers[0])) // when the ticket has been found valid
 							return held.run(ctx, w)
 						}}
@@ -112,42 +112,6 @@ func TestATicketEndsWithADeletionByOtherLabelsOnlyIfASeriesHasBoth(t *testing.T)
 	}
 }
 
-// An edit that got no answer may still be running: see docs/deleting.md. Each case holds up an edit with its ticket,
-// writes into its range, and then delivers it.
-func TestAnUnansweredEditMayFollowAPlainWriteUntilItIsRepeated(t *testing.T) {
-	x, outside := point{"x", daysAgo(0)}, point{"x", daysAgo(0) + 1}
-	for kind, held := range editsOf(x) {
-		edited := map[string]values{"deletion": {outside: 2}, "replacement": {x: 7, outside: 2}}[kind]
-		t.Run(kind+" that is not repeated", func(t *testing.T) {
-			inShard(t, options{seed: 1}, func(s *shard) {
-				ticket := s.offer(held, 0, "")
-				s.save(x.with(1), outside.with(2))
-				s.requireLate(held, ticket, false)
-				s.expect(edited, A, B, C)
-			})
-		})
-		t.Run(kind+" that comes after its ticket's time", func(t *testing.T) {
-			inShard(t, options{seed: 1}, func(s *shard) {
-				ticket := s.offer(held, 0, "")
-				s.save(x.with(1))
-				time.Sleep(9 * time.Second)
-				s.requireLate(held, ticket, true)
-				s.expect(values{x: 1}, A, B, C)
-			})
-		})
-	}
-	t.Run("deletion that is repeated first", func(t *testing.T) {
-		inShard(t, options{seed: 1}, func(s *shard) {
-			held := editsOf(x)["deletion"]
-			ticket := s.offer(held, 0, "")
-			s.requireLate(held, s.offer(held, 0, ""), false) // which finds nothing to delete
-			s.save(x.with(1))
-			s.requireLate(held, ticket, true)
-			s.expect(values{x: 1}, A, B, C)
-		})
-	})
-}
-
 func TestATicketWorksOnceAndBriefly(t *testing.T) {
 	inShard(t, options{seed: 1}, func(s *shard) {
 		s.leader()
@@ -162,19 +126,21 @@ func TestATicketWorksOnceAndBriefly(t *testing.T) {
 	})
 }
 
-func TestATicketIsJudgedByTheNextLeader(t *testing.T) {
+// The next leader has screened no write for the ticket's intent.
+func TestATicketEndsWithItsLeadersTerm(t *testing.T) {
 	x := point{"x", daysAgo(0)}
-	for _, other := range []point{x, {"y", x.time}} {
-		inShard(t, options{seed: 1}, func(s *shard) {
-			s.save(x.with(1))
-			held := editsOf(x)["deletion"]
-			ticket := s.offer(held, 0, "")
-			s.must(replacing(other.with(2)).run(s.t.Context(), s.writers[0]))
-			leader, _, _ := s.leader()
-			s.crash(leader)
-			s.requireLate(held, ticket, other == x)
-		})
-	}
+	inShard(t, options{seed: 1}, func(s *shard) {
+		s.save(x.with(1))
+		held := editsOf(x)["deletion"]
+		ticket := s.offer(held, 0, "")
+		s.crash(s.leading())
+		if ticket = s.offer(held, 1, ticket); ticket == "" {
+			s.t.Fatal("broken promise: the ticket has outlasted its leader")
+		}
+		s.expect(values{x: 1}, s.leading())
+		s.requireLate(held, ticket, false)
+		s.expect(values{}, s.leading())
+	})
 }
 
 func TestAFollowerJudgesATicketIfItsLeaderCannot(t *testing.T) {
@@ -190,13 +156,29 @@ func TestAFollowerJudgesATicketIfItsLeaderCannot(t *testing.T) {
 	})
 }
 
+// A server of the last release declares no intent, and relies on this answer alone.
+func TestAReplicaTellsOfReplacementsSinceATicket(t *testing.T) {
+	inShard(t, options{seed: 1}, func(s *shard) {
+		x := point{"x", daysAgo(0)}
+		s.must(replacing(x.with(1)).run(s.t.Context(), s.writers[0]))
+		leader := s.live(s.leading())
+		through, _ := leader.Leads(0)
+		for p, want := range map[point]bool{x: true, {"y", x.time}: false} {
+			question := wire.EditedRequest{After: wire.Edit{History: through.History}, Through: through, Scope: editsOf(p)["deletion"].scope}
+			if got, err := leader.answerEdited(nil, question); got != want || err != nil {
+				s.t.Errorf("broken promise: %v may have been edited: %t, %v", p, got, err)
+			}
+		}
+	})
+}
+
 func TestATicketEndsWhenLaterEditsAreForgotten(t *testing.T) {
 	inShard(t, options{seed: 1}, func(s *shard) {
 		x := point{"x", daysAgo(0)}
 		s.save(x.with(1))
 		held := editsOf(x)["deletion"]
 		ticket := s.offer(held, 0, "")
-		s.must(replacing(x.with(2)).run(s.t.Context(), s.writers[0]))
+		s.must(held.run(s.t.Context(), s.writers[0])) // a replacement would end the ticket's intent too
 		for range 6 {
 			s.must(s.writers[0].Delete(s.t.Context(), deletion(strings.Repeat("y", 100<<10), 0, 1)))
 		}
@@ -226,7 +208,7 @@ func TestATicketServesBesideAStreamOfOtherEdits(t *testing.T) {
 			}
 		})
 		both := wire.Deletion{Selectors: []selector.Selector{deletion("x", 0, 0).Selectors[0], deletion("z", 0, 0).Selectors[0]}, End: series.MaxTime}
-		for _, edit := range []unnamedEdit{replacing(many...), deleting(both)} {
+		for _, edit := range []ticketedEdit{replacing(many...), deleting(both)} {
 			s.requireLate(edit, s.offer(edit, 1, ""), false)
 		}
 		finished.Store(true)
@@ -234,30 +216,29 @@ func TestATicketServesBesideAStreamOfOtherEdits(t *testing.T) {
 	})
 }
 
-func TestATicketOutlastsASplitButNoEditOfTheNewHalf(t *testing.T) {
+// The new half's leader has screened no write for the ticket's intent.
+func TestATicketEndsWithASplit(t *testing.T) {
 	long.Only(t)
 	moving, staying := point{"a", daysAgo(0) + 1}, point{"c", daysAgo(0) + 1}
-	for _, correctedAt := range []string{"no time", "before", "after"} {
+	for _, isNamed := range []bool{false, true} {
 		inFamily(t, func(f *family) {
 			letCut, both := f.arm(), replacing(moving.with(7), staying.with(7))
-			correct := func(when string) {
-				if when == correctedAt {
-					f.must(replacing(moving.with(8)).run(f.t.Context(), f.writers[0]))
-				}
-			}
-			held := unnamedEdit{both.scope, func(ctx context.Context, w *write.Coordinator) error {
-				correct("before")
+			both.isNamed = isNamed
+			held := both
+			held.run = func(ctx context.Context, w *write.Coordinator) error {
 				letCut()
 				f.awaitRecord()
-				if correct("after"); correctedAt != "no time" {
-					return replacing(moving.with(7)).run(ctx, w)
-				}
-				return both.run(ctx, w)
-			}}
-			f.requireLate(held, f.offer(held, 1, ""), correctedAt != "no time")
-			if f.saved[moving] = 8; correctedAt == "no time" {
-				f.saved[moving], f.saved[staying] = 7, 7
+				_, err := f.writers[0].Write(f.t.Context(), []write.Series{moving.with(8)})
+				f.must(err)
+				return replacing(moving.with(7)).run(ctx, w)
 			}
+			if f.deliver(held, 1, f.offer(held, 1, "")) == nil {
+				f.t.Error("broken promise: the ticket counts on the new half")
+			}
+			f.saved[moving] = 8
+			f.expectHalves()
+			f.requireLate(both, f.offer(both, 1, ""), false)
+			f.saved[moving], f.saved[staying] = 7, 7
 			f.expectHalves()
 		})
 	}

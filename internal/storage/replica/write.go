@@ -48,6 +48,10 @@ func (r *Replica) answerWrite(ctx context.Context, from *topology.Node, req wire
 		return nil, fault.New(fault.ShardUnavailable, "it leads, but no follower that counts answers it")
 	case v.leader == s.self && req.Kind == wire.Locate:
 		reply.Outcome, reply.Cutoff = wire.Leading, s.store.Load().Cutoff()
+	case v.leader == s.self && req.Kind == wire.Declare:
+		if reply, err = answerDeclare(s, v, req.Payload); err != nil {
+			return nil, err
+		}
 	case v.leader == s.self:
 		if reply, err = s.saveInTurn(ctx, writer{from.Name, req.Kind}, req); err != nil {
 			return nil, err
@@ -117,7 +121,11 @@ func (s *session) refuseLate(req *wire.WriteRequest) (_ result, refused bool) {
 	if !req.NamesAttempts && !withdrawals.IsZero() {
 		return result{err: wire.ErrAttemptsNeeded}, true
 	}
-	return result{outcome: wire.EditSince}, s.couldUndo(req)
+	if s.couldUndo(req) {
+		return result{outcome: wire.EditSince}, true
+	}
+	lapsed := s.queue.intents.Lapsed(s.view.Load().leadTerm(), req.Parts)
+	return result{outcome: wire.Lapsed, lapsed: lapsed}, len(lapsed) > 0
 }
 
 // couldUndo reports whether a late copy of a call could undo an edit after the last that it knows of.
@@ -135,6 +143,7 @@ func (s *session) couldUndo(req *wire.WriteRequest) bool {
 // saveInTurn is save, and keeps the turn of a writer that must come again.
 func (s *session) saveInTurn(ctx context.Context, from writer, req wire.WriteRequest) (wire.WriteReply, error) {
 	reply, err := s.save(ctx, from, req)
+	s.queue.intents.Conclude(req.Parts, reply.Outcome)
 	switch reply.Outcome {
 	case wire.EditSince:
 		s.queue.turns.give(from)
@@ -235,7 +244,7 @@ func (s *session) attempt(ctx context.Context, p *proposal) (_ wire.WriteReply, 
 		return wire.WriteReply{Outcome: wire.KeysNeeded, Unknown: unknown}, false, nil
 	case p.verdict == nil:
 		result, err := s.propose(ctx, p)
-		return result.reply(), false, err
+		return result.reply(), result.isStale, err
 	}
 
 	v := p.verdict
@@ -276,11 +285,12 @@ func (s *session) prepare(ctx context.Context, p *proposal) (unknown []int, read
 		if err := json.Unmarshal(req.Payload, &deletion); err != nil {
 			return nil, reading, fault.New(fault.BadRequest, "a deletion: %v", err)
 		}
-		p.command, err = source.PrepareDeletion(deletion.Selectors, deletion.Start, deletion.End)
+		p.lastTime = s.queue.intents.LastTime(req.Parts)
+		p.command, err = source.PrepareDeletion(deletion.Selectors, deletion.Start, min(deletion.End, p.lastTime))
 	case req.Kind == wire.Withdraw:
 		p.command, err = source.PrepareWithdrawal(req.Payload)
 	case req.Comparison == wire.InMemory:
-		p.verdict, unknown, err = source.Judge(&s.queue.pending, req.Payload, req.Kind == wire.Replace, nil)
+		p.verdict, unknown, err = source.Judge(&s.queue.pending, req.Payload, req.Kind == wire.Replace, p.screen(&s.queue.intents), nil)
 	default:
 		began, watched := time.Now(), time.Duration(0)
 		reading.GoesOn = func() bool {
@@ -300,7 +310,7 @@ func (s *session) prepare(ctx context.Context, p *proposal) (unknown []int, read
 				return reading.Archive.FetchAndWait(ctx, archiveWait)
 			}
 		}
-		p.verdict, unknown, err = source.Judge(&s.queue.pending, req.Payload, req.Kind == wire.Replace, &reading)
+		p.verdict, unknown, err = source.Judge(&s.queue.pending, req.Payload, req.Kind == wire.Replace, p.screen(&s.queue.intents), &reading)
 	}
 	return unknown, reading, err
 }

@@ -168,7 +168,7 @@ func (f *fleet) add(i int, isNew bool, m, count int) {
 }
 
 func (f *fleet) send() {
-	v, unknown, err := f.store.Judge(&f.pending, f.batch, false, toTheEnd())
+	v, unknown, err := f.store.Judge(&f.pending, f.batch, false, nil, toTheEnd())
 	if err != nil || len(unknown) > 0 {
 		f.Fatalf("%d unknown series: %v", len(unknown), err)
 	}

@@ -20,8 +20,10 @@ type comparison struct {
 	// replaces says that only the cutoff can refuse a sample.
 	replaces   bool
 	readsFiles bool
-	memtables  []*version.Memtable // the newest first
-	sealed     sealedFilter
+	// isScreenedOut marks the items to defer in any case. It may be nil.
+	isScreenedOut []bool
+	memtables     []*version.Memtable // the newest first
+	sealed        sealedFilter
 	// deletedUnsealed bounds the times of the deletions that hide samples of a memtable. It takes a key to apply one.
 	deletedUnsealed piece.Range
 
@@ -43,10 +45,11 @@ type doubt struct {
 var comparisons = sync.Pool{New: func() any { return new(comparison) }}
 
 // compare makes v the verdict on a write. The view must have all entries through v's base.
-func (s *Store) compare(view *version.View, v *verdict.Verdict, w verdict.Write, reading *Reading) (err error) {
+func (s *Store) compare(view *version.View, v *verdict.Verdict, w verdict.Write, isScreenedOut []bool, reading *Reading) (err error) {
 	c := comparisons.Get().(*comparison)
 	defer c.recycle()
 	c.store, c.view, c.replaces = s, view, command.KindOf(w.Command) == command.Replace
+	c.isScreenedOut = isScreenedOut
 	c.readsFiles, c.memtables = reading != nil, slices.AppendSeq(c.memtables, view.Memtables)
 	c.deletedUnsealed = view.Deletions.TimesAfter(c.memtables[0].Began)
 	slices.Reverse(c.memtables)
@@ -94,7 +97,7 @@ func (c *comparison) compareInMemory() (more bool, _ error) {
 		c.warm(items)
 		for i := range items {
 			item := &items[i]
-			if work++; item.Value != nil && c.isFree(item) {
+			if work++; item.Value != nil && c.isFree(item) && !c.screensOut(first+i) {
 				continue
 			}
 			work += len(item.Run.Data) / 16
@@ -145,11 +148,19 @@ func (c *comparison) isFree(item *command.Item) bool {
 		(c.replaces || t > c.sealed.times.End || !c.sealed.mayHold(item.Number, piece.Range{Start: t, End: t}))
 }
 
+func (c *comparison) screensOut(index int) bool {
+	return c.isScreenedOut != nil && c.isScreenedOut[index]
+}
+
 // compareItem settles an item, or else notes a doubt.
 func (c *comparison) compareItem(index int, item *command.Item) error {
 	open, err := c.sheet.Open(index, item)
 	if err != nil {
 		return err
+	}
+	if c.screensOut(index) {
+		c.sheet.Defer(index)
+		return nil
 	}
 	span := open.Span()
 	mayBeUnsealed := c.mayBeUnsealed(item.Number, span.Start)

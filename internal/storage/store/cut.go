@@ -27,11 +27,8 @@ func (s *Store) CutCommand(modulus int, note []byte) []byte {
 	return d.Encode()
 }
 
-// LastCut returns the index and the modulus of the last cut that was applied, or zeros.
-func (s *Store) LastCut() (index uint64, modulus int) {
-	cut := s.versions.Current().Latest.Cut
-	return cut.Index, cut.Modulus
-}
+// LastCut returns the index of the last cut that was applied, or 0.
+func (s *Store) LastCut() uint64 { return s.versions.Current().Latest.Cut.Index }
 
 // CutNote returns the note of the last cut that was applied. The caller must not change it.
 func (s *Store) CutNote() []byte { return s.versions.Current().Latest.Cut.Note }

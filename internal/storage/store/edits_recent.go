@@ -78,11 +78,10 @@ func (r *recentEdits) since(index uint64, times piece.Range) (found []pastEdit, 
 	return found, r.after <= index
 }
 
-// MayHaveEdited reports whether a deletion or replacement between two indexes may have been meant for a sample of the
+// MayHaveEdited reports whether a deletion or replacement after an index may have been meant for a sample of the
 // selected series or of the keys, from start through end. It says so too if the store no longer knows.
-func (s *Store) MayHaveEdited(ctx context.Context, after, through uint64, selectors []selector.Selector, keys []series.Key, start, end int64) (bool, error) {
+func (s *Store) MayHaveEdited(ctx context.Context, after uint64, selectors []selector.Selector, keys []series.Key, start, end int64) (bool, error) {
 	edits, isWhole := s.recentEdits.since(after, piece.Range{Start: start, End: end})
-	edits = slices.DeleteFunc(edits, func(e pastEdit) bool { return e.index > through })
 	if !isWhole || len(edits) == 0 {
 		return !isWhole, nil
 	}
@@ -103,11 +102,7 @@ func (s *Store) MayHaveEdited(ctx context.Context, after, through uint64, select
 	if err := s.findNumbers(v, ids, set.numbers); err != nil {
 		return true, s.versions.Notice(err)
 	}
-	hasReplaced := false
 	for _, e := range edits {
-		if hasReplaced = hasReplaced || e.replaced != nil; e.isCut && hasReplaced && e.generation != v.Generation() {
-			return true, nil // a replaced series may have left the table for the new shard
-		}
 		if isMet, err := set.meets(ctx, e); isMet || err != nil {
 			return true, s.versions.Notice(err)
 		}

@@ -128,7 +128,9 @@ func prepare(s *Store, items []write, replace bool) ([]byte, error) {
 }
 
 func judge(s *Store, pending *verdict.Pending, items []write, replace bool, reading *Reading) (*verdict.Verdict, error) {
-	return withKeys(items, func(data []byte) (*verdict.Verdict, []int, error) { return s.Judge(pending, data, replace, reading) })
+	return withKeys(items, func(data []byte) (*verdict.Verdict, []int, error) {
+		return s.Judge(pending, data, replace, nil, reading)
+	})
 }
 
 func toTheEnd() *Reading { return &Reading{GoesOn: func() bool { return true }} }

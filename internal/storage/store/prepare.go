@@ -33,9 +33,11 @@ var preparations = sync.Pool{New: func() any { return &preparation{indexes: make
 
 // Judge is how a leader makes a command. It compares a batch with the store, or else lists the items whose keys it needs.
 // The verdict is open in pending. Without a reading, it defers the items that take a file to compare.
-// A bad batch fails with fault.BadRequest. The verdict does not share the batch's memory.
-func (s *Store) Judge(pending *verdict.Pending, items []byte, replace bool, reading *Reading) (_ *verdict.Verdict, unknown []int, err error) {
-	judged, unknown, err := s.judgeOnce(pending, items, replace, reading)
+// The screen may be nil. A bad batch fails with fault.BadRequest. The verdict does not share the batch's memory.
+func (s *Store) Judge(
+	pending *verdict.Pending, items []byte, replace bool, screen Screen, reading *Reading,
+) (_ *verdict.Verdict, unknown []int, err error) {
+	judged, unknown, err := s.judgeOnce(pending, items, replace, screen, reading)
 	if judged == nil || reading == nil || reading.Fetch == nil || len(reading.Unfetched) == 0 || reading.Failure != nil {
 		return judged, unknown, err
 	}
@@ -43,7 +45,7 @@ func (s *Store) Judge(pending *verdict.Pending, items []byte, replace bool, read
 	judgeAgain := func() (stillAwaits bool) {
 		pending.Close(judged, s.Applied())
 		reading.Unfetched = nil
-		judged, unknown, err = s.judgeOnce(pending, items, replace, reading)
+		judged, unknown, err = s.judgeOnce(pending, items, replace, screen, reading)
 		return judged != nil && reading.Failure == nil && len(reading.Unfetched) > 0 && reading.Unfetched[0].Item == reading.awaited
 	}
 	for {
@@ -60,7 +62,9 @@ func (s *Store) Judge(pending *verdict.Pending, items []byte, replace bool, read
 	}
 }
 
-func (s *Store) judgeOnce(pending *verdict.Pending, items []byte, replace bool, reading *Reading) (_ *verdict.Verdict, unknown []int, err error) {
+func (s *Store) judgeOnce(
+	pending *verdict.Pending, items []byte, replace bool, screen Screen, reading *Reading,
+) (_ *verdict.Verdict, unknown []int, err error) {
 	judged := pending.Open(s.Applied) // before the view, which then has all of that
 	p := preparations.Get().(*preparation)
 	defer p.recycle()
@@ -71,7 +75,7 @@ func (s *Store) judgeOnce(pending *verdict.Pending, items []byte, replace bool, 
 	}
 	if err == nil && len(unknown) == 0 {
 		w := verdict.Write{Command: bytes.Clone(p.command), IDs: p.ids, NewIDs: slices.Collect(maps.Keys(p.indexes)), MaxBytes: MaxCommandBytes}
-		err = s.compare(v, judged, w, reading)
+		err = s.compare(v, judged, w, p.screen(v, items, screen), reading)
 	}
 	if err != nil || len(unknown) > 0 {
 		pending.Close(judged, s.Applied())

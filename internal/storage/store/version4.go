@@ -37,7 +37,7 @@ func (w *writer) judge(kind command.Kind) error {
 	var v verdict.Verdict
 	reading := Reading{givenUp: w.dropped}
 	reading.GoesOn = func() bool { return reading.Failure == nil }
-	err := w.store.compare(w.view, &v, verdict.Write{Command: w.numbered, IDs: w.ids, MaxBytes: math.MaxInt}, &reading)
+	err := w.store.compare(w.view, &v, verdict.Write{Command: w.numbered, IDs: w.ids, MaxBytes: math.MaxInt}, nil, &reading)
 	if err = cmp.Or(err, reading.Failure); err == nil {
 		err = v.SettleAlone()
 	}

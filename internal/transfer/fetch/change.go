@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -35,6 +36,27 @@ func (c *Client) Change(ctx context.Context, request Request) (response *http.Re
 	err := c.change(ctx, func(tries *attempts, name string) (unanswered bool, err error) {
 		response, unanswered, err = tries.offer(ctx, request, name) //nolint:bodyclose // the caller closes it
 		return unanswered, err
+	})
+	return response, err
+}
+
+// Edit is Change for a deletion or replacement. Each attempt first gets a ticket, and then sends the request again with that.
+// So it never changes a sample that was written after Edit has returned, even if Edit fails or its process is killed.
+func (c *Client) Edit(ctx context.Context, request Request) (response *http.Response, _ error) {
+	err := c.change(ctx, func(tries *attempts, name string) (unanswered bool, err error) {
+		ticket := writeproto.NewTicket
+		for range maxTickets {
+			request.Header = request.Header.Clone()
+			request.Header.Set(writeproto.TicketHeader, ticket)
+			response, unanswered, err = tries.offer(ctx, request, name) //nolint:bodyclose // the caller closes it
+			refusal, ok := errors.AsType[*StatusError](err)
+			if !ok || refusal.Status != http.StatusPreconditionRequired {
+				return unanswered, err
+			}
+			ticket = cmp.Or(refusal.Header.Get(writeproto.TicketHeader), writeproto.NewTicket)
+		}
+		return false, fault.New(fault.Unavailable, "the server has refused %d tickets in a row; a proxy must pass on the header %s, "+
+			"and each server must reach the others", maxTickets, writeproto.TicketHeader)
 	})
 	return response, err
 }

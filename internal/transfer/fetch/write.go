@@ -35,7 +35,11 @@ func (c *Client) PostSamples(ctx context.Context, path string, version writeprot
 	if hasChunks {
 		request.Header.Set("Content-Type", writeproto.ChunksType)
 	}
-	response, err := c.Change(ctx, request)
+	send := c.Change
+	if path == writeproto.ReplacePath {
+		send = c.Edit
+	}
+	response, err := send(ctx, request)
 	if refusal, ok := errors.AsType[*StatusError](err); ok && hasChunks && refusal.Status == http.StatusUnsupportedMediaType {
 		return ErrNoChunks
 	} else if err != nil {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,7 @@ const (
 // A relay stands before a server. It keeps the first request that changes data, cuts its client off,
 // and does not tell the server of that.
 type relay struct {
+	listener    net.Listener
 	url, target string
 	delay       delay
 	beforeCut   func()
@@ -45,7 +47,7 @@ func startRelay(t *testing.T, target string, delay delay, beforeCut func()) *rel
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	r := &relay{
-		url: "http://" + listener.Addr().String(), target: strings.TrimPrefix(target, "http://"),
+		listener: listener, url: "http://" + listener.Addr().String(), target: strings.TrimPrefix(target, "http://"),
 		delay: delay, beforeCut: beforeCut, released: make(chan struct{}), answered: make(chan struct{}),
 	}
 	var connections sync.WaitGroup
@@ -123,6 +125,9 @@ func (r *relay) hold(t *testing.T, request []byte, client, server net.Conn) {
 }
 
 func changesData(request []byte) bool {
+	if bytes.Contains(request, []byte("X-Sluice-Ticket: new\r\n")) {
+		return false
+	}
 	line, _, _ := strings.Cut(string(request), " HTTP/")
 	return line == "POST "+deletePath || line == "POST "+replacePath || line == "POST /api/v1/write"
 }
@@ -239,6 +244,24 @@ func TestACommandFailsWhileAShardCannotSaveItsWithdrawal(t *testing.T) {
 		c.Kill(replicas[1])
 	})
 	correctedCommands(t)["delete"].run(t, c, r, "--retry-for", "1ms").Exited(1, r.url, "may still carry it out")
+}
+
+// The command's only server is the relay, which passes on no withdrawal.
+func TestACommandThatFailedChangesNoLaterWrite(t *testing.T) {
+	c := oneShard(t)
+	commands := correctedCommands(t)
+	for _, name := range []string{"delete", "replace"} {
+		c.Sluice("delete", "--match", "*", "--all-time", "--yes").Succeeded()
+		var r *relay
+		r = startRelay(t, c.URL, delayBuffered, func() { r.listener.Close() })
+		args := slices.Concat(commands[name].args, []string{"--server", r.url, "--retry-for", "1ms"})
+		if out := e2e.Run(t, args...); out.Status == 0 {
+			t.Fatalf("%s has succeeded: %s", name, out.Stderr)
+		}
+		c.Save(reading(8))
+		r.release(t)
+		c.RequireHolds(0, reading(8))
+	}
 }
 
 // The other root has never heard of the one that is added.

@@ -77,7 +77,7 @@ var emptyStart = []byte("empty")
 // HasInheritance reports whether the shard is a child, and the store has the samples that its parent gave it.
 func (s *Source) HasInheritance() bool {
 	source := s.Store.Load()
-	cut, _ := source.LastCut()
+	cut := source.LastCut()
 	return s.isChild() && cut > 0 && !bytes.Equal(source.CutNote(), emptyStart)
 }
 
@@ -86,7 +86,7 @@ func (s *Source) isChild() bool { return s.Shard >= s.Nodes.Snapshot().FirstShar
 // HeldSeries returns the series of the store, or the zero Residue if neither the store nor the log can have a sample.
 func (s *Source) HeldSeries() series.Residue {
 	source := s.Store.Load()
-	cut, _ := source.LastCut()
+	cut := source.LastCut()
 	if s.isChild() && cut == 0 || source.Stats().Series == 0 && source.Applied() >= s.View().Last.Index {
 		return series.Residue{}
 	}
