@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/replica/mend"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 	"kestrelgrid.example/sluice/internal/storage/store/repair"
@@ -90,6 +91,33 @@ func TestAnOverrideOfDamageKeepsWhatAnyReplicaCanRead(t *testing.T) {
 		}
 		s.awaitUnmendable()
 		s.mustOverride()
+		s.awaitWhole(want, A, B, C)
+	})
+}
+
+// The seed's first attempt fails after its store has counted the loss, which no peer has then.
+func TestASecondOverrideOfDamageKeepsWhatAnyReplicaCanReadThoughAnAttemptFails(t *testing.T) {
+	t.Parallel()
+	inShard(t, options{}, func(s *shard) {
+		for i, path := range s.sealDay(newMeterDay(daysAgo(10), 1, 50), A, B, C) {
+			s.damage(i, path, 10, 1)
+		}
+		s.awaitUnmendable()
+		s.mustOverride()
+		s.awaitWhole(values{}, A, B, C)
+
+		want := s.damageUnequalChunks([...]int64{30, 10, 20}, [...]bool{true, false, true})
+		for i := range int64(10) {
+			delete(want, point{"meter0000", daysAgo(0) + 10 + i})
+		}
+		s.awaitUnmendable()
+		replicas := [...]*Replica{s.live(A), s.live(B), s.live(C)}
+		hasCounted := func(r *Replica) bool { return r.session.Load().countLosses() == 2 }
+		heal := s.impose(false, func(r route) bool { return r.method == wire.Supply && hasCounted(replicas[r.from.Replica]) })
+		s.mustOverride()
+		s.await("counted", func() bool { return slices.ContainsFunc(replicas[:], hasCounted) })
+		time.Sleep(2 * mend.SupplyTimeout)
+		heal()
 		s.awaitWhole(want, A, B, C)
 	})
 }

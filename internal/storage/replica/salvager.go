@@ -75,7 +75,9 @@ func (s *salvager) try(v *view) error {
 	}
 	for _, peer := range raft.Peers(s.self) {
 		if peer != v.excluded {
-			cfg.Peers = append(cfg.Peers, s.source(peer))
+			source := s.source(peer)
+			source.Losses = cfg.EarlierLosses()
+			cfg.Peers = append(cfg.Peers, source)
 		}
 	}
 	return salvage.Run(s.loop.Ctx, cfg)

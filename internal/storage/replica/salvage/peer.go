@@ -12,8 +12,10 @@ import (
 type attempt struct {
 	// committed is the last entry that a peer may show.
 	committed uint64
-	// hadLosses says that the shard has given up samples before, which an old store may still hold.
-	hadLosses bool
+	// last is the entry before the one that records the loss. That one changes no sample, and no peer applies it.
+	last uint64
+	// losses is Config.EarlierLosses.
+	losses uint64
 	// away is the failure of a call that has not shown what a peer holds.
 	away *awayError
 }
@@ -37,9 +39,12 @@ func (lackingError) Is(target error) bool {
 
 // Supply implements repair.Peer.
 func (p frozenPeer) Supply(ctx context.Context, w repair.Want, bytes int) (repair.Page, error) {
+	w.Durable = min(w.Durable, p.last)
 	page, err := p.ask(ctx, w, bytes)
-	if w.SkipLost && errors.Is(err, store.ErrOutOfStep) && !p.hadLosses {
-		w.Durable, w.AnyEdit = 0, false // at the same edit, it has no sample that is wrong
+	if w.SkipLost && errors.Is(err, store.ErrOutOfStep) {
+		// At the same edit, a peer has no sample that is wrong, unless it has missed an earlier loss.
+		// Each loss is an entry, and a peer that has missed one refuses to be asked for any entry.
+		w.Durable, w.AnyEdit = p.losses, false
 		page, err = p.ask(ctx, w, bytes)
 	}
 	switch {

@@ -26,6 +26,7 @@ type Config struct {
 	// Store must be changed by nothing else: no applier or mender may run.
 	Store *store.Store
 	// Peers are the stores of the same history that are not given up. There may be none. They must not go on meanwhile.
+	// One that has missed any of the EarlierLosses must be out of step with each Want that has a Durable.
 	Peers []repair.Peer
 	// Read returns a batch of the log's entries from first to last, or none if the log has lost the first.
 	Read func(ctx context.Context, first, last uint64) ([]raft.Entry, error)
@@ -42,6 +43,16 @@ type Config struct {
 	Log    *slog.Logger
 	// PageBytes is how much a peer is asked for at once.
 	PageBytes int
+}
+
+// EarlierLosses returns how often the shard has given up damaged samples before this salvage.
+// An attempt that has failed may already have added this one to the store's count.
+func (c *Config) EarlierLosses() uint64 {
+	count := c.Store.Losses().Count
+	if c.Store.Applied() >= c.Through {
+		count--
+	}
+	return count
 }
 
 // Run returns nil once the store is durable through the last entry, and knows of no damage. It fails if a peer does not
@@ -194,15 +205,11 @@ func (s *seed) mendWhatCanBe(ctx context.Context, opts repair.MendOptions) error
 }
 
 func (s *seed) mend(ctx context.Context, opts repair.MendOptions) error {
-	losses := s.Store.Losses().Count
-	if s.Store.Applied() >= s.Through {
-		losses--
-	}
-	all := &attempt{committed: s.Committed, hadLosses: losses > 0}
+	all := &attempt{committed: s.Committed, last: s.last, losses: s.EarlierLosses()}
 	for _, peer := range s.Peers {
 		opts.Peers = append(opts.Peers, frozenPeer{peer, all})
 	}
-	opts.PageBytes, opts.HasLost = s.PageBytes, func() bool { return all.hadLosses }
+	opts.PageBytes, opts.HasLost = s.PageBytes, func() bool { return all.losses > 0 }
 	err := s.Store.Repair.Mend(ctx, opts)
 	s.unmendable = s.Store.Stats().DamagedFiles
 	if err != nil && all.away != nil {

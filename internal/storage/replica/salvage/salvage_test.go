@@ -215,11 +215,12 @@ func (s *shard) config(seed *replica, peers ...repair.Peer) Config {
 // salvage runs one to its end, and returns what the seed then shows.
 func (s *shard) salvage(seed *replica, cfg Config) values {
 	s.t.Helper()
+	earlier := s.leader.Losses().Count
 	if err := Run(s.t.Context(), cfg); err != nil {
 		s.t.Fatal(err)
 	}
 	if damaged, losses := seed.Stats().DamagedFiles, seed.Losses(); damaged > 0 || seed.Durable() != cfg.Through ||
-		losses != (store.Losses{Count: 1, Last: cfg.At}) {
+		losses != (store.Losses{Count: earlier + 1, Last: cfg.At}) {
 		s.t.Fatalf("the seed is durable through %d of %d, with %d damaged files and %+v", seed.Durable(), cfg.Through, damaged, losses)
 	}
 	return seed.shown()

@@ -59,6 +59,19 @@ func appendPassed(records []byte, position series.Cursor) []byte {
 	return stream.AppendDigest(records, position.Key, chunk.Summary{MinTime: position.Time, MaxTime: position.Time})
 }
 
+// An ownStore is the mending store as a source of its own salvage.
+type ownStore struct{ *Repairer }
+
+// Supply implements Peer. What the store already holds durably is not ahead of it, and so has no Reach.
+// Otherwise each later mend would need a peer that has come as far as this store.
+func (s ownStore) Supply(ctx context.Context, w Want, bytes int) (Page, error) {
+	page, err := s.Repairer.Supply(ctx, w, bytes)
+	if page.Reach <= s.versions.Current().State.Index {
+		page.Reach = 0
+	}
+	return page, err
+}
+
 // A salvage is a Peer that unites what some stores know to be current. It fails unless all of them answer.
 type salvage []Peer
 

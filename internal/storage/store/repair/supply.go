@@ -275,7 +275,7 @@ func (in *supply) fetch() error {
 // giveUp follows a LossError. The rest of the range has only the samples that some store knows to be current.
 func (in *supply) giveUp() {
 	m := in.mender
-	in.peers, in.others = []Peer{append(salvage{m.repairer}, m.peers...)}, nil
+	in.peers, in.others = []Peer{append(salvage{ownStore{m.repairer}}, m.peers...)}, nil
 	in.pinned, in.salvaging = true, true
 }
 

@@ -1,0 +1,94 @@
+package salvage
+
+import (
+	"context"
+	"math"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
+)
+
+// writeDaysAfterALoss logs an earlier salvage, and then three days. It returns the entries of the days.
+func (s *shard) writeDaysAfterALoss() (days []uint64) {
+	s.append(store.LossCommand(1))
+	for day := range int64(3) {
+		samples := values{}
+		for i := range meters * minutes {
+			samples[at(i/minutes, day*chunk.Window+int64(i%minutes)*minute)] = math.Sqrt(float64(i + 2))
+		}
+		s.accept(samples)
+		days = append(days, s.last())
+	}
+	return days
+}
+
+// severalChunks is the length of about five chunks of a day.
+const severalChunks = 2000
+
+// withoutStarts returns a replica that has lost so many bytes at the start of each segment.
+func (s *shard) withoutStarts(bytes int, seals []uint64) *replica {
+	r := s.restart(s.replicaAt(s.last(), seals...))
+	for _, name := range r.files(".samples") {
+		r.damage(name, 0, bytes)
+	}
+	r.scrub()
+	return r
+}
+
+func isOfTheFirstMeter(p point) bool { return p.meter == at(0, 0).meter }
+
+// Each day has lost its first chunk everywhere, and several more on the seed alone.
+func TestASecondSalvageKeepsWhatAPeerHoldsOfEveryFile(t *testing.T) {
+	for name, prepare := range map[string]func(s *shard, days []uint64) (seed *replica, committed uint64){
+		"the peer is level": func(s *shard, days []uint64) (*replica, uint64) {
+			return s.withoutStarts(severalChunks, days), s.last()
+		},
+		"the peer lacks a write in a damaged file": func(s *shard, days []uint64) (*replica, uint64) {
+			s.accept(values{at(meters-1, 1): 1})
+			return s.withoutStarts(severalChunks, []uint64{s.last()}), s.last()
+		},
+		"the peer lacks an edit that may not be committed": func(s *shard, days []uint64) (*replica, uint64) {
+			seed := s.withoutStarts(severalChunks, days)
+			s.write(values{at(1, 5*chunk.Window): 1}, true)
+			return seed, s.last() - 1
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inShard(t, func(s *shard) {
+				days := s.writeDaysAfterALoss()
+				peer := s.withoutStarts(1, days)
+				seed, committed := prepare(s, days)
+				cfg := s.config(seed, peer)
+				cfg.Committed = committed
+				s.expect(s.salvage(seed, cfg), isOfTheFirstMeter)
+			})
+		})
+	}
+}
+
+// A watchedPeer notes the last entry that it is asked to have applied. A real peer waits for that entry.
+type watchedPeer struct {
+	repair.Peer
+	wanted uint64
+}
+
+func (p *watchedPeer) Supply(ctx context.Context, w repair.Want, bytes int) (repair.Page, error) {
+	p.wanted = max(p.wanted, w.Durable)
+	return p.Peer.Supply(ctx, w, bytes)
+}
+
+func TestNoPeerIsAskedForTheEntryOfTheLoss(t *testing.T) {
+	inShard(t, func(s *shard) {
+		days := s.writeDaysAfterALoss()
+		seed, peer := s.withoutStarts(severalChunks, days), &watchedPeer{Peer: s.withoutStarts(1, days)}
+		must(seed.Apply(s.t.Context(), s.last()+1, store.LossCommand(1234))) // as an attempt that has failed leaves it
+		check(seed.Flush(s.t.Context()))
+		seed.damage(seed.files(".table")[0], 0, math.MaxInt)
+		seed.scrub()
+		if s.expect(s.salvage(seed, s.config(seed, peer)), isOfTheFirstMeter); peer.wanted > s.last() {
+			s.t.Errorf("a peer that ends at entry %d is asked for entry %d", s.last(), peer.wanted)
+		}
+	})
+}
