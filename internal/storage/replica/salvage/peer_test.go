@@ -45,7 +45,7 @@ func TestASecondSalvageKeepsWhatAPeerHoldsOfEveryFile(t *testing.T) {
 		"the peer is level": func(s *shard, days []uint64) (*replica, uint64) {
 			return s.withoutStarts(severalChunks, days), s.last()
 		},
-		"the peer lacks a write in a damaged file": func(s *shard, days []uint64) (*replica, uint64) {
+		"the peer lacks a write in a damaged file": func(s *shard, _ []uint64) (*replica, uint64) {
 			s.accept(values{at(meters-1, 1): 1})
 			return s.withoutStarts(severalChunks, []uint64{s.last()}), s.last()
 		},
