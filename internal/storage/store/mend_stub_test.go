@@ -60,7 +60,7 @@ func TestABackupWithOtherSamplesMendsNoStub(t *testing.T) {
 	a, other := newArchivedStore(t, 20, 1, 1<<30), newArchivedStore(t, 20, 1, 1<<30)
 	saveOne(other.model, epoch, 5, true, other.Store)
 	a.dangle(a.backUp(other.model, epoch, 1))
-	if loss, _ := errors.AsType[*repair.LossError](mend(a.Store)); loss == nil || !strings.Contains(loss.Error(), "meter-0000000") {
+	if loss, _ := errors.AsType[*repair.LossError](mend(a.Store)); loss == nil || !strings.Contains(loss.Series(), "meter-0000000") {
 		t.Fatalf("the mend does not name the series that differs: %v", loss)
 	}
 	a.delete(`{id="meter-0000000"}`, epoch, epoch+day-1)

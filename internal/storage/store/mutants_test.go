@@ -97,7 +97,7 @@ func TestMendingCatchesMutants(t *testing.T) {
 			"i > 0 && f.MinTime <= j.fragments[i-1].MaxTime ||", ""},
 		"a joined piece may have any count": {"TestFillTakesJustThePlainSeries", "read/join.go", "sum.Count > chunk.MaxSamples ||", ""},
 		"an excerpt is not cut": {"TestANightReadsOnlyWhatItSends", "excerpt/write.go",
-			", Cuts: o.cuts, From: o.from}", ", From: o.from}\n\tdefer func() { e.Cuts = o.cuts }()"},
+			", Cuts: o.cuts}", "}\n\tdefer func() { e.Cuts = o.cuts }()"},
 		"an excerpt is cut anew from its origin": {"TestALookBackCutsTheExcerptsWithoutReadingTheirOrigins", "excerpt/plan.go",
 			"order.former = e", ""},
 		"no scan is dense": {"TestEachRangeOfANightTakesFewReads", "excerpt/dense.go",
