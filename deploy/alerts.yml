@@ -206,6 +206,7 @@ groups:
         expr: |
           rate(sluice_stream_refusals_total[5m]) > 0
             or rate(sluice_connection_refusals_total{code="memory_budget"}[5m]) > 0
+            or rate(sluice_memory_shed_total[5m]) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
 	"math"
 	"runtime"
 	"runtime/debug"
 	"sync"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/shed"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -67,6 +69,7 @@ func selectorQuota(t *topology.Topology) int64 {
 type heapLimit struct {
 	mu            sync.Mutex
 	room, applied int64
+	displaced     int64 // to the kernel
 	step          int64 // setting the limit stops the world, so it moves in steps
 }
 
@@ -93,9 +96,29 @@ func newBallast(self *topology.Node) []byte {
 func (h *heapLimit) displace(bytes int64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.room -= bytes
+	h.room, h.displaced = h.room-bytes, h.displaced+bytes
 	if h.applied > h.room || h.applied < h.room-2*h.step {
 		h.applied = h.room - h.step
 		debug.SetMemoryLimit(max(h.applied, h.step))
 	}
+}
+
+// newGuard returns the guard of a query server, which watches it until ctx ends. A storage node has none:
+// most of its heap is its store's, which no refusal would free.
+func newGuard(ctx context.Context, cfg Config, h *heapLimit, ledger *flow.Ledger) *shed.Guard {
+	if cfg.Self.Role == topology.Storage {
+		return nil
+	}
+	b := divide(cfg.Self)
+	heap := shed.Runtime(func() (limit, ceiling int64) {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		return b.runtime - h.displaced, cfg.Self.Memory - h.displaced
+	})
+	guard := shed.NewGuard(shed.Config{Heap: heap, EmptyCaches: ledger.RecallLoans, Log: cfg.Log})
+	afterEachCollection(func() (again bool) {
+		guard.Check()
+		return ctx.Err() == nil
+	})
+	return guard
 }

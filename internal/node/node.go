@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/operator"
 	"kestrelgrid.example/sluice/internal/base/priority"
+	"kestrelgrid.example/sluice/internal/base/shed"
 	"kestrelgrid.example/sluice/internal/httpapi/gate"
 	"kestrelgrid.example/sluice/internal/httpapi/route"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
@@ -85,6 +87,7 @@ type node struct {
 	Config
 	topology      *topology.Holder
 	ledger        *flow.Ledger
+	memoryGuard   *shed.Guard // nil on a storage node
 	network       *transport.Network
 	gate          *gate.Gate
 	guard         auth.Guard
@@ -172,7 +175,8 @@ func run(ctx context.Context, end context.CancelCauseFunc, cfg Config, heap *hea
 	}
 	budget := divide(cfg.Self)
 	n.ledger = budget.newLedger(budget.ledger)
-	n.gate = gate.New(listener, gate.Config{Bytes: budget.connections, Ledger: n.ledger, TLS: serverTLS,
+	n.memoryGuard = newGuard(ctx, cfg, heap, n.ledger)
+	n.gate = gate.New(listener, gate.Config{Bytes: budget.connections, Ledger: n.ledger, Guard: n.memoryGuard, TLS: serverTLS,
 		Displace: heap.displace})
 	defer n.gate.Close()
 	n.network = transport.NewNetwork(transport.Config{Topology: n.topology, Self: cfg.Self, Ledger: n.ledger,
@@ -195,6 +199,7 @@ func run(ctx context.Context, end context.CancelCauseFunc, cfg Config, heap *hea
 	}
 	n.registerMetrics()
 	n.registerRoutes()
+	cfg.Log.Debug("serving", "routes", strings.Join(n.mux.Patterns(), ","))
 
 	cfg.Log.Info("listening", "address", listener.Addr().String(), "role", cfg.Self.Role, "tls", serverTLS != nil,
 		"version", cfg.Version, "budget", humanize.IBytes(uint64(cfg.Self.Memory)))

@@ -47,7 +47,7 @@ func newQueryServer(n *node) (*queryServer, error) {
 	q := &queryServer{
 		placer: p,
 		engine: query.NewEngine(query.Config{
-			Topology: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log,
+			Topology: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Guard: n.memoryGuard, Log: n.Log,
 			SelectorBytes: selectorQuota(n.Topology), Confirmed: writer.Floors().For,
 		}),
 		writer: writer,
@@ -112,6 +112,10 @@ func (q *queryServer) registerMetrics(n *node) {
 		func() int64 { return q.engine.Stats().Fetches })
 	n.counter("stream_refusals_total", "Streams that did not fit the budget.",
 		func() int64 { return q.engine.Stats().Refusals })
+	n.counter("memory_shortages_total", "Times that the process came close to its memory cap, if only until the next collection.",
+		func() int64 { return n.memoryGuard.Stats().Shortages })
+	n.counter("memory_shed_total", "Requests and streams that were refused or ended, since the process was close to its memory cap.",
+		func() int64 { return n.memoryGuard.Stats().Shed })
 	n.counter("pruned_queries_total", "Queries that read only the shards whose filters may have their labels.",
 		func() int64 { return q.engine.Stats().PrunedQueries })
 	n.counter("pruned_query_shards_total", "Shards that those queries read.", func() int64 { return q.engine.Stats().PrunedShards })

@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/shed"
 	"kestrelgrid.example/sluice/internal/base/stack"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -43,7 +44,8 @@ type delivery struct {
 	sent       int // frames; belongs to Send
 
 	mu       sync.Mutex
-	account  *flow.Account // the window's and the handler's
+	account  *flow.Account     // the window's
+	overhead *flow.Reservation // the handler's
 	window   *flow.Window
 	frames   []*flow.Buffer
 	need     int   // the size of a next frame that is larger than the window wants
@@ -59,10 +61,8 @@ type delivery struct {
 func (r *Result) deliver(req streamJob, memory *flow.Reservation, window int) *delivery {
 	d := &delivery{finished: make(chan struct{}), ready: make(chan struct{}, 1), plan: req.plan, waitsFor: WaitsForTurn}
 	d.overrides, d.place = r.who.Overrides, r.place
-	d.account = flow.NewAccount(memory.Split(int64(window) + r.who.Overhead))
+	d.overhead, d.account = memory.Split(r.who.Overhead), flow.NewAccount(memory.Split(int64(window)))
 	d.runAccount = flow.NewAccount(memory)
-	// The account was made to cover both of these.
-	_ = d.account.Require(int(r.who.Overhead))
 	limits := flow.WindowLimits{
 		Floor: window, Max: clientMax, MaxFrame: flow.MaxBuffer, Horizon: clientHorizon, Siblings: 8,
 	}
@@ -98,6 +98,8 @@ func (d *delivery) run(ctx context.Context, r *Result, req streamJob) (err error
 	}
 	defer d.started()
 	d.WaitsFor("")
+	floor := d.runAccount.Bytes() + r.who.Overhead
+	defer r.engine.cfg.Guard.Register(shed.Work{End: func(err error) { r.cancel(err) }, Bytes: func() int64 { return floor + d.runAccount.Growth() }})()
 	review := clientReview
 	if req.readAhead > 0 { // its windows are in its floor, so parking would free nothing
 		review = 0
@@ -157,16 +159,20 @@ func (d *delivery) done(frame *flow.Buffer) {
 }
 
 // close ends the run, and frees all memory. It accepts nil.
-func (d *delivery) close() {
+func (d *delivery) close() { d.closeButOverhead().Release() }
+
+// closeButOverhead is close, but leaves the handler's memory to the caller.
+func (d *delivery) closeButOverhead() (overhead *flow.Reservation) {
 	if d == nil {
-		return
+		return nil
 	}
 	d.cancel()
 	<-d.finished
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.frames = nil
+	d.frames, d.overhead, overhead = nil, nil, d.overhead
 	d.account.Close()
+	return overhead
 }
 
 func (d *delivery) Credit() *flow.Credit { return d.credit }

@@ -15,6 +15,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/shed"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/inflight"
 	"kestrelgrid.example/sluice/internal/link/transport"
@@ -35,6 +36,8 @@ type Config struct {
 	Network  *transport.Network
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
+	// Guard may be nil.
+	Guard *shed.Guard
 	// SelectorBytes is the memory that the clients' selectors may take on a storage node. Zero means no limit.
 	SelectorBytes int64
 	// Confirmed, if set, returns the stream.Request.Confirmed of a query of some shards that begins now.
@@ -107,14 +110,15 @@ func NewEngine(cfg Config) *Engine {
 // serve runs a subtree.
 func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outlet) error {
 	j, err := e.subtreeJob(ctx, req)
-	if err != nil {
+	if err := cmp.Or(err, e.cfg.Guard.AdmitRead(ctx)); err != nil {
 		return err
 	}
 	// Only a parent that reads ahead begins with large frames. Every task of its export comes here too.
 	if first, _ := out.Credit().State(); first.Frame >= inflight.LargeFrame {
 		j = e.readingAhead(j, e.spareMemory()/int64(max(j.Streams, 1)))
 	}
-	g, floor, err := e.guests.Enter(ctx, j.OpenRequest, e.floor(j))
+	floorBytes := e.floor(j)
+	g, floor, err := e.guests.Enter(ctx, j.OpenRequest, floorBytes)
 	if err != nil {
 		e.refusals.Add(1)
 		return err
@@ -123,6 +127,9 @@ func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	defer account.Close()
 	defer e.guests.Leave(g, floor)
 	j.guest = g
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer e.cfg.Guard.Register(shed.Work{End: func(err error) { cancel(err) }, Bytes: func() int64 { return floorBytes + account.Growth() }})()
 	return e.run(ctx, j, out, account, 0)
 }
 

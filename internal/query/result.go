@@ -32,7 +32,7 @@ type Client struct {
 	Purpose string
 	// Job, if set, is the id by which operators see and cancel this query and the others that serve one job.
 	Job string
-	// Overhead is the memory that the caller holds for the query, which is reserved with it.
+	// Overhead is the memory of the caller's buffers. It is reserved with the query, and then stays until the flow.Request ends.
 	Overhead int64
 	// IsImpatient says that the client waits for the whole result, and gives up within a minute or so, as a dashboard does.
 	IsImpatient bool
@@ -99,6 +99,9 @@ func (e *Engine) Open(ctx context.Context, req stream.Query, who Client) (*Resul
 	if !req.EveryShard && !who.Scope.Holds(req.Selectors) { // the others ask about shards, and not about series
 		return nil, errOutOfScope
 	}
+	if flow.ReuseBuffers(ctx, who.Overhead) {
+		who.Overhead = 0
+	}
 	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), query: req, who: who, part: admission.PartOf(req.Request), started: time.Now()}
 	req.Shards = shardsToRead(t, req)
 	var isPruned bool
@@ -164,11 +167,11 @@ func (r *Result) Next(ctx context.Context) (*flow.Buffer, error) {
 // Done gives a frame back, from any goroutine and in any order. Until then it counts against the result's window.
 func (r *Result) Done(frame *flow.Buffer) { r.delivery.Load().done(frame) }
 
-// Close cancels the query if it still runs, and frees its memory.
+// Close cancels the query if it still runs, and frees its memory but for the Overhead.
 func (r *Result) Close() {
 	r.cancel(context.Canceled)
 	r.replacing.Lock()
-	r.delivery.Load().close()
+	flow.KeepBuffers(r.ctx, r.delivery.Load().closeButOverhead())
 	r.replacing.Unlock()
 	r.gaps.close()
 	r.place.Free()

@@ -72,7 +72,7 @@ func (r *Result) status() QueryStatus {
 	if len(d.progress.key) > 0 {
 		s.Position = fmt.Sprintf("%.500s", d.progress.key)
 	}
-	s.MemoryBytes, s.WaitsFor = d.runAccount.Bytes()+d.account.Bytes(), d.waitsFor
+	s.MemoryBytes, s.WaitsFor = d.runAccount.Bytes()+d.account.Bytes()+d.overhead.Bytes(), d.waitsFor
 	switch {
 	case s.WaitsFor != "":
 	case d.isFull() || d.outcome != nil:

@@ -58,6 +58,13 @@ func (a *Account) FairShare() int { return int(2 * a.elastic.ledger.Free(Elastic
 // Borrowed returns the account's Elastic bytes.
 func (a *Account) Borrowed() int64 { return a.elastic.bytes }
 
+// Growth returns what the account holds beyond its floor, with its tables. Any goroutine may call it.
+func (a *Account) Growth() int64 {
+	a.floor.ledger.mu.Lock()
+	defer a.floor.ledger.mu.Unlock()
+	return a.overdraft.bytes + a.elastic.bytes + a.tables.bytes
+}
+
 // Bytes returns all that the account holds but its tables. Any goroutine may call it.
 func (a *Account) Bytes() int64 {
 	a.floor.ledger.mu.Lock()

@@ -11,6 +11,7 @@
 //     cannot deadlock.
 //   - A [Loan] still counts as free, and is recalled as soon as a pool needs it. So a cache never makes a request wait.
 //     A [Lease] is never recalled, and the ledger acts as a smaller one meanwhile.
+//   - What a handler holds beyond its queries belongs to its [Request], and is released only when the handler has returned.
 //   - A [Window] grants a sender only credit for which it has reserved memory.
 //
 // For example, an export reserves the least memory with which it can advance, and opens a window on each input. A
@@ -21,7 +22,9 @@
 //
 //	Pool                         Holds                                                    Owns, at 64 MiB  At 2 GiB
 //	---------------------------  -------------------------------------------------------  ---------------  -----------
-//	Forms                        Queries' parameters                                      0.3 MiB          14 MiB
+//	Readers                      Readers' connections beyond the slots
+//	Forms                        Queries' parameters, while they are read                 0.3 MiB          14 MiB
+//	Plans                        Parameters and plans, until their request ends
 //	Large                        Queries' floors and tables, for up to hours
 //	Small                        Parsers, new scans, and small queries when Large is      3.1              45
 //	                             full

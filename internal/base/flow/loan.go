@@ -52,10 +52,21 @@ func (l *Ledger) Lent() int64 {
 	return l.lent
 }
 
+// RecallLoans ends all loans, although no pool needs their bytes.
+func (l *Ledger) RecallLoans() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.recallAll()
+}
+
 func (l *Ledger) recallIfNeeded() {
 	if l.lent > 0 && l.borrowed+l.lent > l.common {
-		for loan := range l.loans {
-			loan.end()
-		}
+		l.recallAll()
+	}
+}
+
+func (l *Ledger) recallAll() {
+	for loan := range l.loans {
+		loan.end()
 	}
 }

@@ -7,8 +7,13 @@ package flow
 type Pool int
 
 const (
-	// Forms holds the parameters of queries and of operators' requests.
-	Forms Pool = iota
+	// Readers holds the readers' connections that have no slot.
+	Readers Pool = iota
+	// Forms holds the parameters of queries and of operators' requests, while they are read.
+	Forms
+	// Plans holds those parameters, and what is compiled from them, until their request ends.
+	// With Readers it cannot take all common bytes, so a crowd that waits leaves the queries ahead of it room to run.
+	Plans
 	// Large holds the floors and tables of streams, perhaps for hours. It has no bytes of its own, but the common ones.
 	Large
 	// Small is for parsers, new scans, and small queries when Large is full.
@@ -50,7 +55,9 @@ const firstBytes = 32 << 20
 
 var (
 	queryShares = [pools]share{
+		Readers:     {0, 0, 35},
 		Forms:       {1, 1, 60},
+		Plans:       {0, 0, 15},
 		Large:       {0, 0, 100},
 		Small:       {10, 3, 60},
 		Overdraft:   {2, 1, 50},

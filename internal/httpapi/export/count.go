@@ -65,7 +65,6 @@ func (s *server) openCount(w http.ResponseWriter, r *http.Request) (backend.Sour
 	if err != nil {
 		return nil, err
 	}
-	defer form.Release()
 	selectors, err := form.Selectors()
 	scope, badScope := form.Scope()
 	req := stream.Query{Request: stream.Request{Selectors: selectors}}
@@ -74,7 +73,7 @@ func (s *server) openCount(w http.ResponseWriter, r *http.Request) (backend.Sour
 		return nil, err
 	}
 	req.Selectors = selector.Written(selectors)
-	who := query.Client{Address: r.RemoteAddr, Scope: scope, Purpose: "count", Overhead: form.Bytes()}
+	who := query.Client{Address: r.RemoteAddr, Scope: scope, Purpose: "count"}
 	return s.open.Stored(r.Context(), req, who)
 }
 

@@ -96,15 +96,14 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer form.Release()
 	e.match = fmt.Sprintf("%.200q", form.All("match[]")[:min(len(form.All("match[]")), 4)])
 
 	if form.Get("query") != "" {
 		e.match = fmt.Sprintf("%.400q", form.Get("query"))
 	}
 
-	// The state keeps two keys, and the request its parameters.
-	who := query.Client{Address: r.RemoteAddr, Overhead: form.Bytes() + 2*typicalKeyBytes, Overrides: &e.overrides}
+	// The state keeps two keys.
+	who := query.Client{Address: r.RemoteAddr, Overhead: 2 * typicalKeyBytes, Overrides: &e.overrides}
 	var heartbeatFrame func()
 	switch format := cmp.Or(form.Get("format"), "ndjson"); format {
 	case "ndjson":

@@ -81,7 +81,6 @@ func (s *server) serveJob(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	defer form.Release()
 	text := form.Get("job")
 	if err := form.AllowScope().RefuseUnread(); err != nil {
 		return err

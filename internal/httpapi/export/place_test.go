@@ -24,9 +24,9 @@ func TestARequestForOtherTimesTakesNobodysPlace(t *testing.T) {
 		ask := func(parameters string) error {
 			ctx, cancel := context.WithTimeout(ledger.Arrive(t.Context(), "host"), time.Second)
 			defer cancel()
-			form, err := params.Read(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/?"+parameters, nil), ledger)
-			if err == nil {
-				form.Release()
+			ctx, request := flow.WithRequest(ctx)
+			_, err := params.Read(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/?"+parameters, nil), ledger)
+			if request.End(); err == nil {
 				_, err = ledger.Await(ctx, flow.Large, all)
 			}
 			return err

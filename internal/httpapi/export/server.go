@@ -116,7 +116,7 @@ func (q question) client(purpose string) query.Client {
 	return q.who
 }
 
-// aboutExport returns a handler that reads an export's parameters, and holds them while serve answers.
+// aboutExport returns a handler that reads an export's parameters for serve.
 // serve reads its own, and refuses the others.
 func (s *server) aboutExport(
 	serve func(http.ResponseWriter, *http.Request, *params.Form, question) error,
@@ -126,7 +126,6 @@ func (s *server) aboutExport(
 		if err != nil {
 			return err
 		}
-		defer form.Release()
 		req, plan, err := form.ExportPlan(s.Topology, r.Header.Get(result.ShardCountHeader))
 		if err != nil {
 			return err

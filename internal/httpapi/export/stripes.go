@@ -118,7 +118,7 @@ func (s *stripes) finish() error {
 // serveStripe joins a connection to a running export, retires some, or sends one frame again.
 // Only the export's client knows its id.
 func (s *server) serveStripe(w http.ResponseWriter, r *http.Request) error {
-	form, err := params.Read(w, r, s.Ledger)
+	form, err := params.ReadUpTo(params.MaxFormBytes, w, r, s.Ledger)
 	if err != nil {
 		return err
 	}

@@ -120,6 +120,7 @@ func (s surveyor) survey(ctx context.Context, req stream.Query, parts int, by re
 			if by != result.BySeries && parts > 1 && req.PromQL == "" { // a query's series have the same steps
 				s.weigh(ctx, req, sample, by, total)
 			}
+			flow.ShrinkBuffers(ctx, 0) // the account covers what is left
 			return result.Survey{
 				Cluster: cluster.Cluster, Shards: req.Shards, ShardCount: cluster.GrownTo(), SeriesOnShards: found, Borders: sample.borders(parts),
 				Exact: exact && !looksBack && sample.gaps == 0 && !sample.isUnconfirmed, Series: total, Separable: !s.combines,

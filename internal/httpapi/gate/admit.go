@@ -31,14 +31,14 @@ const (
 // A request may keep its slot while requests for data hold fewer than so many sixteenths of all slots.
 const (
 	readShare = 10
-	// The slots from readShare to smallReadShare are for readers that find the Large pool full. The engine runs
+	// The slots from readShare to smallReadShare are for readers that find the Readers pool full. The engine runs
 	// their query only if it is interactive, so they are soon done, and may have that many whatever writers hold.
 	smallReadShare = 11
 	writeShare     = 13
 )
 
-// smallReadTime stops a client that never reads its small result from keeping such a slot.
-const smallReadTime = 10 * time.Second
+// SmallReadTime stops a client that never reads its small result from keeping such a slot, or memory for small queries.
+const SmallReadTime = 10 * time.Second
 
 // A writer without room waits in its slot, since a herd of senders passes in a moment. Its time in the
 // backlog counts, so the probes that are behind writers there wait no longer than this either.
@@ -60,8 +60,12 @@ func (g *Gate) Enter(kind Kind, w http.ResponseWriter, r *http.Request, next htt
 			c.answerLast(kind, w)
 		}
 		_ = c.SetWriteDeadline(time.Now().Add(briefTimeout))
-		next.ServeHTTP(w, r)
+		g.serve(kind, c, w, r, next)
 		return nil
+	}
+	if err := g.awaitGuard(r.Context(), kind); err != nil {
+		c.answerLast(kind, w)
+		return err
 	}
 
 	if kind == Write {
@@ -80,9 +84,9 @@ func (g *Gate) Enter(kind Kind, w http.ResponseWriter, r *http.Request, next htt
 	}
 	if err != nil && kind == Read && headCost(r) <= slotHeadCost && g.occupyForSmallRead() {
 		g.cfg.Ledger.TicketOf(r.Context()).InteractiveOnly = true
-		ctx, cancel := context.WithTimeoutCause(r.Context(), smallReadTime,
+		ctx, cancel := context.WithTimeoutCause(r.Context(), SmallReadTime,
 			fault.New(fault.MemoryBudget, "the server is full, and gives a small query %v to be read; retry later",
-				smallReadTime))
+				SmallReadTime))
 		defer cancel()
 		leave, err, r = g.vacateSmallRead, nil, r.WithContext(ctx)
 	}
@@ -109,7 +113,7 @@ func (g *Gate) Enter(kind Kind, w http.ResponseWriter, r *http.Request, next htt
 			c.capBuffers()
 		}
 	}
-	next.ServeHTTP(w, r)
+	g.serve(kind, c, w, r, next)
 	if w.Header().Get("Retry-After") != "" { // whichever step or tier refused it
 		g.cfg.Ledger.TicketOf(r.Context()).KeepPlace()
 	}
@@ -135,7 +139,7 @@ func (g *Gate) admit(kind Kind, c *conn, head int64) (leave func(), err error) {
 
 // overflowInto pays for a connection from the ledger, and frees its slot.
 func (g *Gate) overflowInto(kind Kind, c *conn, bytes int64) (leave func(), err error) {
-	pool := flow.Large
+	pool := flow.Readers
 	if kind == Write {
 		pool = flow.Connections
 	}

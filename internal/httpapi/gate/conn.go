@@ -46,6 +46,8 @@ type conn struct {
 	since    time.Time // when the client could have sent it
 	deadline time.Time // for reads, as net/http set it
 	queue    sendQueue
+	// writingSince is zero unless a write is under way.
+	writingSince time.Time
 	// answer gathers what is written while keepsAnswer is set. Close passes it to the gate's heldAnswers.
 	answer      []byte
 	keepsAnswer bool
@@ -53,7 +55,7 @@ type conn struct {
 	owesBody  bool          // the server has not seen the end of the request's body
 	backlog   time.Duration // how long the first request waited to be accepted
 	allowance time.Duration // how much further the body may fall behind
-	dropped   bool          // for a slow body; every read fails from then on
+	dropped   bool          // for a slow body, or by the guard; every read fails from then on
 }
 
 func newConn(g *Gate, tcp *net.TCPConn) *conn {
@@ -229,8 +231,13 @@ func (c *conn) write(p []byte) (int, error) {
 		return len(p), nil
 	}
 	kept := c.answer
-	c.answer, c.keepsAnswer = nil, false
+	c.answer, c.keepsAnswer, c.writingSince = nil, false, time.Now()
 	c.mu.Unlock()
+	defer func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.writingSince = time.Time{}
+	}()
 	if len(kept) > 0 {
 		if _, err := c.TCPConn.Write(kept); err != nil {
 			return 0, err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/shed"
 	"kestrelgrid.example/sluice/internal/base/socket"
 )
 
@@ -47,6 +48,8 @@ type Config struct {
 	// Bytes is the memory set aside for connections, the kernel's included.
 	Bytes  int64
 	Ledger *flow.Ledger
+	// Guard may be nil.
+	Guard *shed.Guard
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
 	// Displace, if set, is told of each change in what the kernel may hold for

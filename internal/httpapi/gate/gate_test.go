@@ -3,6 +3,7 @@ package gate
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/shed"
 	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
@@ -30,6 +32,10 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, ledgerBytes int64) *fixture {
+	return newGuardedFixture(t, ledgerBytes, nil)
+}
+
+func newGuardedFixture(t testing.TB, ledgerBytes int64, guard *shed.Guard) *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -40,12 +46,15 @@ func newFixture(t testing.TB, ledgerBytes int64) *fixture {
 		client:  &http.Client{Transport: &http.Transport{}, Timeout: time.Minute},
 		release: sync.OnceFunc(func() { close(released) }),
 	}
-	f.Gate = New(listener, Config{Bytes: testSlots*plainBytes*8/7 + 8, Ledger: f.ledger, Displace: func(n int64) { f.displaced.Add(n) }})
+	f.Gate = New(listener, Config{Bytes: testSlots*plainBytes*8/7 + 8, Ledger: f.ledger, Guard: guard, Displace: func(n int64) { f.displaced.Add(n) }})
 	routes := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case "/read", "/write":
 			f.running.Add(1)
 			<-released
+		case "/wait":
+			<-r.Context().Done()
+			fmt.Fprint(w, context.Cause(r.Context()))
 		case "/save":
 			f.running.Add(1)
 			time.Sleep(20 * time.Millisecond)
@@ -68,7 +77,7 @@ func newFixture(t testing.TB, ledgerBytes int64) *fixture {
 			}
 		}
 	})
-	kinds := map[string]Kind{"/read": Read, "/bulk": Read, "/twice": Read, "/write": Write, "/save": Write, "/link": Link}
+	kinds := map[string]Kind{"/read": Read, "/wait": Read, "/bulk": Read, "/twice": Read, "/write": Write, "/save": Write, "/link": Link}
 	server := f.Server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := f.Enter(kinds[r.URL.Path], w, r, routes); err != nil {
 			w.Header().Set("Connection", "close")
@@ -119,7 +128,7 @@ func await(t *testing.T, what string, done func() bool) {
 func TestCrowdIsServedOrRefusedAndLeavesRoom(t *testing.T) {
 	t.Parallel()
 	const crowd, borrowed = 300, 8
-	f := newFixture(t, (borrowed*plainBytes+plainBytes/2)*100/65)
+	f := newFixture(t, (borrowed*plainBytes+plainBytes/2)*100/35)
 	var served, refused, dropped atomic.Int64
 	var clients sync.WaitGroup
 	for range crowd {

@@ -18,7 +18,8 @@ func TestAnIdleServerTellsNoSelectorToRetry(t *testing.T) {
 		parsed, refused := 0, 0
 		for names := 5000; names <= 11_000; names += 400 {
 			body := url.Values{"match[]": {`kw{meter=~"(?i)` + numbered("meter-0000#|", names) + `x"}`}}.Encode()
-			r := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body))
+			ctx, _ := flow.WithRequest(t.Context())
+			r := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", strings.NewReader(body))
 			r.Header.Set("Content-Type", urlEncoded)
 			f, err := Read(httptest.NewRecorder(), r, flow.NewLedger(flow.Capacity(64<<20)))
 			if err != nil {

@@ -19,15 +19,15 @@ const (
 
 // readValues returns the parameters of r's body, followed by those of its URL.
 // Request.ParseForm would pass over a body of another type, and over that of a GET.
-// Before it parses them, it tells reserve how many there may be.
-func readValues(r *http.Request, reserve func(entries int) error) (url.Values, error) {
+// Before it parses them, it tells reserve how long they are, and how many there may be.
+func readValues(r *http.Request, reserve func(textBytes, entries int) error) (url.Values, error) {
 	body, err := io.ReadAll(r.Body)
 	if err != nil {
 		return nil, err
 	}
 	// Each header of a part is an entry too.
 	entries := strings.Count(r.URL.RawQuery, "&") + bytes.Count(body, []byte("&")) + bytes.Count(body, []byte("\n"))
-	if err := reserve(entries); err != nil {
+	if err := reserve(len(body)+len(r.URL.RawQuery), entries); err != nil {
 		return nil, err
 	}
 	values, err := parseBody(r.Header, body)

@@ -1,6 +1,6 @@
 // Package params reads the parameters of HTTP requests, within limits on their size and on the cost of parsing them.
 //
-// A [Form] reserves the memory for what it parses, and notes which parameters a handler has read. So a handler can
+// A [Form] reserves the memory for what it parses until its request ends, and notes which parameters a handler has read. So a handler can
 // refuse a parameter that it would otherwise ignore, and a misspelt one never changes an answer unseen.
 //
 // For example, an export with match[]=up&begin=0 gets a 400 that names "begin". Prometheus's clients also send

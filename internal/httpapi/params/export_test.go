@@ -29,18 +29,18 @@ func FuzzExportRequest(f *testing.F) {
 	f.Add(`match[]=up&start=0&end=1&after={"a":"b"}&after_time=-9223372036854775808&through={"a":"c"}&shard_wait=1.5&allow_partial=1`)
 	f.Fuzz(func(t *testing.T, parameters string) {
 		ledger := flow.NewLedger(64 << 20)
-		r := httptest.NewRequest(http.MethodGet, "/", nil)
+		ctx, request := flow.WithRequest(t.Context())
+		r := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
 		r.URL.RawQuery = parameters
 		if form, err := Read(httptest.NewRecorder(), r, ledger); err == nil {
 			req, _, err := form.ExportPlan(topology.Hold(&topology.Topology{Shards: 4}), "")
-			form.Release()
 			sound := len(req.Selectors) > 0 && series.MinTime <= req.Start && req.Start <= req.End && req.End <= series.MaxTime &&
 				req.Step >= 0 && req.ShardWait >= 0 && slices.IsSorted(req.Shards)
 			if err == nil && !sound || err != nil && !fault.Is(err, fault.BadRequest) {
 				t.Errorf("got %+v, %v", req, err)
 			}
 		}
-		if ledger.Reserved() != 0 {
+		if request.End(); ledger.Reserved() != 0 {
 			t.Error("memory is still reserved")
 		}
 	})

@@ -23,15 +23,15 @@ const (
 	// BodyLimit is how long a client may take to send a request's body.
 	BodyLimit = 30 * time.Second
 
-	// formCopies is how many copies of the parameters parsing them makes.
-	formCopies = 4
+	// formCopies is how many copies of the parameters parsing them makes, and keptCopies how many stay: as sent, and unescaped.
+	formCopies, keptCopies = 4, 2
 	// entryBytes is what a parameter takes in a map, and in lists of the names. A connection's slot covers fewEntries.
 	entryBytes, fewEntries = 256, 32
 	// formWait is how long reading or parsing large parameters queues for memory.
 	formWait = 3 * time.Second
 )
 
-// A Form is a request's parameters, with the memory that reading them takes.
+// A Form is a request's parameters. The memory of whatever it parses stays reserved until the flow.Request ends.
 type Form struct {
 	values url.Values
 	// declared has the names that the endpoint has read, and whether each may repeat.
@@ -44,7 +44,9 @@ type Form struct {
 
 	ctx    context.Context // of the request
 	ledger *flow.Ledger
-	memory *flow.Reservation
+	memory *flow.Reservation // of the parameters, unless Read has passed them to the request
+	// keptBytes is the part of memory that the parameters need once they are read.
+	keptBytes int64
 }
 
 // reserve takes memory for a step of reading a request. Ordinary ones need little, and pass the queue.
@@ -64,20 +66,41 @@ func (f *Form) reserve(bytes int64) (*flow.Reservation, error) {
 	return reserve(f.ctx, f.ledger, flow.Small, bytes)
 }
 
-// reserveEntries adds to f's memory what so many parameters take beside their text.
-func (f *Form) reserveEntries(count int) error {
+// reserveEntries notes the size of f's text, and adds to its memory what so many parameters take beside that.
+func (f *Form) reserveEntries(textBytes, count int) error {
+	f.keptBytes = keptCopies * int64(textBytes)
 	if count <= fewEntries {
 		return nil
 	}
+	f.keptBytes += entryBytes * int64(count)
 	return f.memory.Resize(f.memory.Bytes() + entryBytes*int64(count))
 }
 
-// Read reads r's parameters from its URL and its body. The caller releases the Form.
-func Read(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*Form, error) {
-	return ReadUpTo(MaxFormBytes, w, r, ledger)
+// hold reserves memory until the request ends.
+func (f *Form) hold(bytes int64) error {
+	if bytes == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, formWait)
+	defer cancel()
+	return f.ledger.Hold(ctx, bytes)
 }
 
-// ReadUpTo is Read with another limit than MaxFormBytes. A body of unknown length still has that one.
+// Read reads r's parameters from its URL and its body. Their memory stays reserved until the request ends.
+func Read(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*Form, error) {
+	f, err := ReadUpTo(MaxFormBytes, w, r, ledger)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Release()
+	if err := f.hold(f.keptBytes); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// ReadUpTo is Read for the messages that keep a job going, which must not wait behind queries. The caller releases the Form,
+// and reserves what it keeps of it. A body of unknown length is limited to MaxFormBytes, whatever the limit.
 func ReadUpTo(limit int64, w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*Form, error) {
 	body := r.ContentLength
 	if size := max(body, 0) + int64(len(r.URL.RawQuery)); size > limit {
@@ -113,7 +136,7 @@ func ReadUpTo(limit int64, w http.ResponseWriter, r *http.Request, ledger *flow.
 	return f, nil
 }
 
-// FromValues is Read for parameters that came in a call from another node, which has found its client to have the given scope.
+// FromValues is ReadUpTo for parameters that came in a call from another node, which has found its client to have the given scope.
 func FromValues(ctx context.Context, values url.Values, scope selector.Scope, ledger *flow.Ledger) (f *Form, err error) {
 	f = &Form{values: values, relayed: scope, ctx: ctx, ledger: ledger}
 	f.memory, err = ledger.Reserve(flow.Forms, formCopies*int64(len(values.Encode())))
@@ -130,7 +153,7 @@ func (f *Form) content(path string) []string {
 	return content
 }
 
-// Bytes returns the memory that f holds. A handler that outlives Release counts it as its own.
+// Bytes returns the memory that a Form of ReadUpTo or FromValues holds. A caller that outlives Release counts it as its own.
 func (f *Form) Bytes() int64 { return f.memory.Bytes() }
 
 // Release gives f's reservation back. It may be called again.
@@ -164,6 +187,9 @@ func (f *Form) Plan(req *stream.Query) (*promql.Plan, error) {
 	plan, err := promql.Compile(*req, scope)
 	if err == nil {
 		err = checkNarrowed(scope, plan.SelectorsSize())
+	}
+	if err == nil {
+		err = f.hold(int64(plan.Zone.Bytes()) + narrowedBytes(scope, plan.SelectorsSize()))
 	}
 	if err != nil {
 		return nil, err

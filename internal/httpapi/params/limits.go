@@ -33,6 +33,14 @@ const (
 	queryTokenBytes    = 512
 )
 
+// What stays in parsed selectors or in a plan. Another test compares these with the heap.
+const (
+	keptTextBytes  = 2 // for each byte
+	keptTokenBytes = 64
+	// operatorTokenBytes comes on top for each token that may be an operator. The costliest are a selector and the sign beside it.
+	operatorTokenBytes = 1 << 10
+)
+
 // CheckSelectors applies the limits to selectors that did not come as text. It reserves what that takes.
 func CheckSelectors(ctx context.Context, ledger *flow.Ledger, selectors []selector.Selector) error {
 	if err := checkLimits(selector.SizeOf(selectors)); err != nil {
@@ -62,7 +70,8 @@ type costs struct{ parsing, compiling int64 }
 
 // reserveParser checks texts against the limits, and takes the memory that parsing them needs.
 // Each check needs memory too, and tells how much the next step will.
-func (f *Form) reserveParser(texts []string, check func(lexed) (int64, error)) (*flow.Reservation, error) {
+// The memory for the parser's result goes to the request, and the caller releases the rest.
+func (f *Form) reserveParser(texts []string, check func(lexed) (tokenCosts, error)) (*flow.Reservation, error) {
 	size := 0
 	for _, text := range texts {
 		size += len(text)
@@ -85,10 +94,19 @@ func (f *Form) reserveParser(texts []string, check func(lexed) (int64, error)) (
 	if err != nil {
 		return nil, err
 	}
-	if cost += tokens + patterns.parsing; l.replaces {
-		cost += patterns.compiling
+	kept := keptTextBytes*int64(size) + tokens.kept
+	if cost += tokens.parsing + patterns.parsing; l.replaces {
+		cost, kept = cost+patterns.compiling, kept+patterns.compiling
 	}
-	return f.reserve(cost)
+	if err := f.hold(kept); err != nil {
+		return nil, err
+	}
+	return f.reserve(max(0, cost-kept))
+}
+
+// PlanBytes returns about what the plan of a query holds, without compiling it. It leaves out the patterns of label_replace.
+func PlanBytes(query string) int64 {
+	return keptTextBytes*int64(len(query)) + lex([]string{query}).queryCosts().kept
 }
 
 // lexed is what the limits need to know of PromQL texts before they are parsed.
@@ -153,23 +171,31 @@ func (b brackets) after(previous, item parser.Item) brackets {
 	return b
 }
 
-// checkAsSelectors applies the limits, and returns the memory that the parser takes for the tokens.
-func (l lexed) checkAsSelectors() (int64, error) {
+// tokenCosts are the memory that the parser takes for a text's tokens, and the memory that its result keeps for them.
+type tokenCosts struct{ parsing, kept int64 }
+
+// checkAsSelectors applies the limits on selectors.
+func (l lexed) checkAsSelectors() (tokenCosts, error) {
 	if err := checkMatchers(l.strings); err != nil {
-		return 0, err
+		return tokenCosts{}, err
 	}
 	if l.tokens > maxSelectorTokens {
-		return 0, badRequest("the selectors have more than %d names, strings and signs", maxSelectorTokens)
+		return tokenCosts{}, badRequest("the selectors have more than %d names, strings and signs", maxSelectorTokens)
 	}
-	return int64(l.tokens) * selectorTokenBytes, nil
+	return tokenCosts{int64(l.tokens) * selectorTokenBytes, int64(l.tokens) * keptTokenBytes}, nil
 }
 
-// checkAsQuery is the same for a query.
-func (l lexed) checkAsQuery() (int64, error) {
+// checkAsQuery applies the limits on a query.
+func (l lexed) checkAsQuery() (tokenCosts, error) {
 	if l.tokens > MaxQueryTokens {
-		return 0, badRequest("the query has more than %d names, numbers and signs", MaxQueryTokens)
+		return tokenCosts{}, badRequest("the query has more than %d names, numbers and signs", MaxQueryTokens)
 	}
-	return int64(l.tokens) * queryTokenBytes, nil
+	return l.queryCosts(), nil
+}
+
+func (l lexed) queryCosts() tokenCosts {
+	tokens := int64(l.tokens)
+	return tokenCosts{tokens * queryTokenBytes, tokens*keptTokenBytes + min(tokens, promql.MaxOperators)*operatorTokenBytes}
 }
 
 func checkLimits(size selector.Size) error {

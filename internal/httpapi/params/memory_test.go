@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/promql"
 )
 
@@ -49,7 +50,7 @@ func numbered(format string, count int) string {
 
 func TestParsingTakesWhatWasReserved(t *testing.T) {
 	long.Only(t)
-	f, parsed := &Form{ctx: t.Context(), ledger: flow.NewLedger(2 << 30)}, 0
+	ledger, parsed := flow.NewLedger(2<<30), 0
 	for _, shape := range [][3]string{
 		{`{a="b"`, ",", "}"}, {"{", "a,", "}"}, {"{", "a ", "}"}, {"{", `a="#",`, "}"}, {"{", `"",`, "}"}, {"{", "a=,", "}"},
 		{"m{", `a=~"",`, "}"}, {"m{", `a=~"#.",`, "}"}, {"m{", `a=~"(",`, "}"}, {"m{", `a=~"\\pL",`, "}"}, {"m{", "!~", "}"},
@@ -64,23 +65,26 @@ func TestParsingTakesWhatWasReserved(t *testing.T) {
 			texts := []string{shape[0] + numbered(shape[1], count) + shape[2]}
 			checkCovered(t, "lexing "+texts[0], allocated(func() { lex(texts) }), textBytes*int64(len(texts[0])))
 			for _, way := range []struct {
-				check func(lexed) (int64, error)
+				check func(lexed) (tokenCosts, error)
 				parse func()
 			}{
 				{lexed.checkAsSelectors, func() { _, _ = selector.Unlimited().Parse(texts...) }},
 				{lexed.checkAsQuery, func() { _, _ = promql.Compile(stream.Query{PromQL: texts[0]}, selector.Unlimited()) }},
 			} {
-				memory, err := f.reserveParser(texts, way.check)
+				ctx, request := flow.WithRequest(t.Context())
+				memory, err := (&Form{ctx: ctx, ledger: ledger}).reserveParser(texts, way.check)
 				if err != nil {
+					request.End()
 					continue
 				}
 				parsed++
-				reserved := memory.Bytes()
+				reserved := ledger.Reserved()
 				if strings.HasPrefix(texts[0], "label_replace") {
 					reserved *= 2 // the planner parses the pattern, and drops the tree, twice
 				}
 				checkCovered(t, texts[0], allocated(way.parse), reserved)
 				memory.Release()
+				request.End()
 			}
 		}
 	}
@@ -89,12 +93,66 @@ func TestParsingTakesWhatWasReserved(t *testing.T) {
 	}
 }
 
+// live returns what the heap holds of the value that f returns.
+func live(f func() any) int64 {
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.GC() // which empties the pools
+	runtime.ReadMemStats(&before)
+	value := f()
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	runtime.KeepAlive(value)
+	return int64(after.HeapAlloc) - int64(before.HeapAlloc)
+}
+
+func TestARequestHoldsMemoryForItsPlan(t *testing.T) {
+	const copies = 10
+	for _, parameters := range []string{
+		"query=kw", `query=sum by (feeder) (rate(kw{feeder="f1"}[5m]))`, "query=kw&tz=Europe/Oslo", "query=m" + numbered("%2Bm", 199),
+		"query=m" + numbered(` or rate(m{a="#",b=~"c.*"}[5m])`, 130), "query=m" + numbered(` * on (a) group_left (b) m{a="#"}`, 199),
+		"query=m" + numbered(` or kw{device="ied-#"}`, 199), "query=m" + numbered("%2B1", 190), "query=" + numbered("abs(", 390) + "m" + numbered(")", 390),
+		"query=m" + numbered(" / on (a) group_left sum by (a) (rate(m[1h]))", 60), "query=sum by (" + numbered("a#,", 1900) + ") (m)",
+		"query=m{" + numbered(`a#="b",`, 900) + "}", `query=m{a=~"` + numbered("meter-#|", 10_000) + `"}`, `query=m{a=~"` + numbered(".*#.*|", 500) + `"}`,
+		"query=m" + numbered(` or m{a=~"#.*"}`, 199), `query=label_replace(m,"a","$1","b","` + numbered("(.?)", 200) + `")`,
+		"query=m" + numbered(` or label_replace(m,"a","$1","b","(.*)#")`, 90), "query=m" + numbered(" or max_over_time(m[1d:1m])", 90),
+		strings.Repeat(`match[]=m&`, 60) + numbered("extra_label=a#=b&", 60), "query=m" + numbered("%2Bm", 60) + numbered("&extra_label=a#=b", 60),
+		strings.Repeat(`match[]=m{a="b",c=~"d.*"}&`, 900), `match[]=m{a=~"` + numbered("meter-#|", 10_000) + `"}`,
+	} {
+		ledger := flow.NewLedger(2 << 30)
+		ctx, _ := flow.WithRequest(t.Context())
+		encoded := strings.ReplaceAll(parameters, " ", "+") + "&start=0&end=86400&step=60"
+		held := live(func() (all any) {
+			for range copies {
+				r := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", strings.NewReader(encoded))
+				r.Header.Set("Content-Type", urlEncoded)
+				form, err := Read(httptest.NewRecorder(), r, ledger)
+				if err != nil {
+					t.Fatal(err)
+				}
+				req, plan, err := form.ExportPlan(topology.Hold(&topology.Topology{Shards: 4}), "")
+				if err != nil {
+					t.Fatalf("%.70s: %v", parameters, err)
+				}
+				all = []any{all, form, req, plan}
+			}
+			return all
+		})
+		const slack = 8 << 10 // which a connection's slot covers
+		if held > ledger.Reserved()+copies*slack {
+			t.Errorf("%.70q holds %d bytes, with %d reserved", parameters, held/copies, ledger.Reserved()/copies)
+		}
+	}
+}
+
 func TestWhatUsersBringFitsTheSmallestServer(t *testing.T) {
 	for _, text := range []string{
 		`kw{meter=~"` + numbered("meter-000#|", 10_000) + `x"}`, `kw{meter=~"(` + numbered(`grid\\.000#|`, 10_000) + `x)"}`,
 		`kw{customer=~"(?i)` + numbered(".*customer #.*|", 500) + `x"}`,
 	} {
-		f := &Form{values: url.Values{"match[]": {text}}, ctx: t.Context(), ledger: flow.NewLedger(flow.Capacity(64 << 20))}
+		ctx, _ := flow.WithRequest(t.Context())
+		f := &Form{values: url.Values{"match[]": {text}}, ctx: ctx, ledger: flow.NewLedger(flow.Capacity(64 << 20))}
 		if _, err := f.Selectors(); err != nil {
 			t.Errorf("%.40s: %v", text, err)
 		}
@@ -115,7 +173,7 @@ func TestReadingParametersTakesWhatWasReserved(t *testing.T) {
 		var f *Form
 		var err error
 		got := allocated(func() {
-			if f, err = Read(httptest.NewRecorder(), r, flow.NewLedger(2<<30)); err == nil {
+			if f, err = ReadUpTo(MaxFormBytes, httptest.NewRecorder(), r, flow.NewLedger(2<<30)); err == nil {
 				err = f.RefuseMisplaced()
 			}
 		})

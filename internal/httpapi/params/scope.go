@@ -60,9 +60,9 @@ func (f *Form) parseFilter(text string) (selector.Scope, error) {
 	if len(text) > maxExtraBytes {
 		return selector.Scope{}, badRequest("%s takes %d bytes; the limit is %d", extraFilters, len(text), maxExtraBytes)
 	}
-	memory, err := f.reserveParser([]string{text}, func(l lexed) (int64, error) {
+	memory, err := f.reserveParser([]string{text}, func(l lexed) (tokenCosts, error) {
 		if l.strings > maxExtraMatchers {
-			return 0, badRequest("%s has more than the limit of %d matchers", extraFilters, maxExtraMatchers)
+			return tokenCosts{}, badRequest("%s has more than the limit of %d matchers", extraFilters, maxExtraMatchers)
 		}
 		return l.checkAsSelectors()
 	})
@@ -120,7 +120,19 @@ func (f *Form) Narrow(asked ...selector.Selector) ([]selector.Selector, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Narrow(scope, asked...)
+	narrowed, err := Narrow(scope, asked...)
+	if err != nil {
+		return nil, err
+	}
+	return narrowed, f.hold(narrowedBytes(scope, selector.SizeOf(narrowed)))
+}
+
+// narrowedBytes returns the memory that a scope adds to selectors. Each gets a copy of the matchers, but not of their texts.
+func narrowedBytes(scope selector.Scope, narrowed selector.Size) int64 {
+	if !scope.IsLimited() {
+		return 0
+	}
+	return keptTokenBytes * int64(narrowed.Matchers)
 }
 
 // Narrow is scope.Narrow, within the limits on selectors.

@@ -26,6 +26,8 @@ const (
 	minHeldBytes, maxHeldBytes = 32 << 10, 1 << 20
 	// pieceTextBytes covers a decoder, and the text of one piece beyond what is held back.
 	pieceTextBytes = 48<<10 + 48*chunk.MaxSamples + 6*series.MaxLabelBytes
+	// idleBytes covers the decoder and the first buffer, which an answer keeps beside its text while that is sent.
+	idleBytes = 48<<10 + 2*minHeldBytes
 )
 
 // An answer writes a query's result as Prometheus's JSON. The status comes last, since only then is it known.
@@ -87,10 +89,9 @@ func (a *answer) close() {
 	}
 }
 
-// begin forgets what an earlier run of the query has made, none of which may have been sent.
-func (a *answer) begin(req stream.Query, plan *promql.Plan) {
-	a.req, a.plan, a.shape = req, plan, plan.Type
-	if a.isRange {
+// begin takes the buffer, once the query is admitted. It forgets what an earlier run has made, none of which may have been sent.
+func (a *answer) begin() {
+	if a.shape = a.plan.Type; a.isRange {
 		a.shape = parser.ValueTypeMatrix
 	}
 	if a.buffer == nil {
@@ -101,8 +102,8 @@ func (a *answer) begin(req stream.Query, plan *promql.Plan) {
 	a.sorting = a.ledger.Empty(flow.Overdraft)
 	a.text = append(a.text, `{"data":{"resultType":"`+a.shape+`","result":[`...)
 	if a.shape == parser.ValueTypeString {
-		quoted, _ := json.Marshal(plan.Text) // a string always marshals
-		a.text = append(append(appendSeconds(a.text, req.Start), ','), quoted...)
+		quoted, _ := json.Marshal(a.plan.Text) // a string always marshals
+		a.text = append(append(appendSeconds(a.text, a.req.Start), ','), quoted...)
 	}
 }
 
@@ -230,7 +231,7 @@ func (a *answer) flushIfFull() error {
 }
 
 // finish sends the rest. After a failure it cuts the connection if the status has been sent already.
-func (a *answer) finish(status int, o outcome) {
+func (a *answer) finish(ctx context.Context, status int, o outcome) {
 	ending, _ := json.Marshal(o) // it holds only text and numbers
 	failed, begun := status != http.StatusOK, a.out.HasBegun()
 	if failed && !begun {
@@ -239,14 +240,17 @@ func (a *answer) finish(status int, o outcome) {
 		return
 	}
 	a.endRun()
-	switch rest := append(append(a.text, "]},"...), ending[1:]...); {
-	case a.recalled.Bytes != nil:
-		a.out.Send(a.recalled)
-	case a.keep != nil && !begun:
-		body := a.out.Encode(rest)
+	a.text = append(append(a.text, "]},"...), ending[1:]...)
+	body := a.recalled
+	if body.Bytes == nil && a.keep != nil && !begun {
+		body = a.out.Encode(a.text)
 		a.keep(body)
-		a.out.Send(body)
-	default:
-		a.out.End(rest, failed)
 	}
+	sendRest(ctx, a.out, cap(a.text)+cap(body.Bytes)+idleBytes, func() {
+		if body.Bytes != nil {
+			a.out.Send(body)
+		} else {
+			a.out.End(a.text, failed)
+		}
+	})
 }

@@ -49,7 +49,6 @@ func (s *server) deleteSeries(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	defer form.Release()
 	for _, name := range deletionParameters {
 		if form.IsEmpty(name) { // as from a shell's variable that is not set, which would mean all time
 			return fault.New(fault.BadRequest, "%s is empty; to leave the range open on a side, leave its bound out", name)

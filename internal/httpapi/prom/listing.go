@@ -36,7 +36,11 @@ func (s *server) listing(endpoint string, content stream.Content) http.HandlerFu
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		l := &list{out: respond.NewCompressor(w, r, s.ledger), content: content}
 		defer l.out.Release()
-		err := s.list(w, r, l)
+		ctx, cancel, form, err := s.readForm(w, r, 0)
+		defer cancel()
+		if err == nil {
+			err = s.list(ctx, r, form, l)
+		}
 		s.outcomes.Record(w, r, endpoint, respond.PrometheusStatus(err), err)
 
 		outcome := outcomeOf(err, l.truncated).warn(l.ignored)
@@ -47,30 +51,22 @@ func (s *server) listing(endpoint string, content stream.Content) http.HandlerFu
 		ending, _ := json.Marshal(outcome) // it holds only text and numbers
 		switch {
 		case err == nil && l.text == nil:
-			l.out.End(append([]byte(listOpening+"],"), ending[1:]...), false)
+			l.text = []byte(listOpening)
 		case err == nil:
-			l.out.End(slices.Concat(l.text, []byte("],"), ending[1:]), false)
 		case l.out.HasBegun():
-			l.out.End(append([]byte("],"), ending[1:]...), true)
+			l.text = nil
 		default:
 			w.WriteHeader(respond.PrometheusStatus(err))
 			_, _ = w.Write(ending) // fails only if the client is gone
+			return
 		}
+		l.text = slices.Concat(l.text, []byte("],"), ending[1:])
+		sendRest(ctx, l.out, cap(l.text), func() { l.out.End(l.text, err != nil) })
 	}
 }
 
-func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
-	form, err := params.Read(w, r, s.ledger)
-	if err != nil {
-		return err
-	}
-	defer form.Release()
+func (s *server) list(ctx context.Context, r *http.Request, form *params.Form, l *list) error {
 	form.Allow("lookback_delta", "tz") // Grafana adds a data source's parameters to every call
-	ctx, cancel, err := withTimeout(r.Context(), form, 0)
-	if err != nil {
-		return err
-	}
-	defer cancel()
 	req, err := s.listRequest(form, l.content, r.PathValue("name"))
 	if err != nil {
 		return err
@@ -86,7 +82,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 	if err := s.cancelled.Check(r.Header.Get(result.ContinuesHeader)); err != nil {
 		return err
 	}
-	who := query.Client{Address: r.RemoteAddr, Scope: scope, Purpose: "listing", Overhead: listBytes + form.Bytes(), Overrides: &l.overrides}
+	who := query.Client{Address: r.RemoteAddr, Scope: scope, Purpose: "listing", Overhead: listBytes, Overrides: &l.overrides}
 	return s.withoutMissing(ctx, &l.coverage, l.out, req, func(req stream.Query) error {
 		source, err := s.open(ctx, req, who)
 		if err != nil {
@@ -94,8 +90,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 		}
 		defer source.Close()
 		defer l.out.Interrupt(source.Context())()
-		w.Header().Set(result.QueryHeader, source.ID())
-		form.Release()
+		l.out.Header().Set(result.QueryHeader, source.ID())
 		if err = l.copy(ctx, source); err != nil && ctx.Err() != nil {
 			return context.Cause(ctx)
 		}

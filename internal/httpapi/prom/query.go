@@ -25,7 +25,11 @@ func (s *server) query(endpoint string, isRange bool) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		began, answer := time.Now(), newAnswer(w, r, s.ledger, isRange)
 		defer answer.close()
-		err := s.evaluate(w, r, answer)
+		ctx, cancel, form, err := s.readForm(w, r, defaultTimeout)
+		defer cancel()
+		if err == nil {
+			err = s.evaluate(ctx, r, form, answer)
+		}
 		status, ending := respond.PrometheusStatus(err), outcomeOf(err, answer.truncated).warn(answer.ignored)
 		switch {
 		case errors.Is(err, errTimeout):
@@ -40,16 +44,11 @@ func (s *server) query(endpoint string, isRange bool) http.HandlerFunc {
 		}
 		s.outcomes.Record(w, r, endpoint, status, err)
 		s.queryLog.note(endpoint, r, answer, time.Since(began), err)
-		answer.finish(status, ending)
+		answer.finish(ctx, status, ending)
 	}
 }
 
-func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer) error {
-	form, err := params.Read(w, r, s.ledger)
-	if err != nil {
-		return err
-	}
-	defer form.Release()
+func (s *server) evaluate(ctx context.Context, r *http.Request, form *params.Form, answer *answer) error {
 	req, err := queryRequest(form, answer.isRange)
 	if err != nil {
 		return err
@@ -57,11 +56,6 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	if answer.limit, err = limitOf(form); err != nil {
 		return err
 	}
-	ctx, cancel, err := withTimeout(r.Context(), form, defaultTimeout)
-	if err != nil {
-		return err
-	}
-	defer cancel()
 	scope, err := form.Scope()
 	if err := cmp.Or(err, answer.coverage.read(form, &req), form.RefuseMisplaced()); err != nil {
 		return err
@@ -72,7 +66,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	if err != nil {
 		return err
 	}
-	who := query.Client{Address: r.RemoteAddr, Scope: scope, Purpose: "query", Overhead: answer.bytes() + form.Bytes(), Plan: plan, IsImpatient: true}
+	who := query.Client{Address: r.RemoteAddr, Scope: scope, Purpose: "query", Overhead: answer.bytes(), Plan: plan, IsImpatient: true}
 	who.Overrides = &answer.overrides
 	isNow := !answer.isRange && form.Get("time") == ""
 	return s.withoutMissing(ctx, &answer.coverage, answer.out, req, func(req stream.Query) (err error) {
@@ -81,14 +75,14 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 				return err
 			}
 		}
-		answer.begin(req, who.Plan)
+		answer.req, answer.plan = req, who.Plan
 		source, err := s.results.Open(ctx, req, who, form.Plan, isNow)
 		if err != nil {
 			return err
 		}
 		defer source.Close()
 		defer answer.out.Interrupt(source.Context())()
-		if form.Release(); answer.recall(source, s.answers) {
+		if answer.begin(); answer.recall(source, s.answers) {
 			return nil
 		}
 		if err = answer.copy(source); err != nil && ctx.Err() != nil {

@@ -12,7 +12,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/httpapi/gate"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/token"
 )
 
@@ -26,17 +29,34 @@ const (
 var errTimeout = fault.New(fault.Unavailable,
 	"the query timed out; ask for less, give a longer timeout, or use /api/v1/export, which has none")
 
-// withTimeout returns a context that ends at the request's timeout. Zero means none.
-func withTimeout(
-	ctx context.Context, form *params.Form, otherwise time.Duration,
-) (context.Context, context.CancelFunc, error) {
-	form.Allow("timeout") // Grafana adds a data source's to that of each query, and the first counts
-	timeout, err := form.Duration("timeout", otherwise)
-	if err != nil || timeout == 0 {
-		return ctx, func() {}, err
+// readForm reads r's parameters, and returns a context that ends at its timeout, where zero means none.
+// The context and its cancel are valid also after a failure.
+func (s *server) readForm(
+	w http.ResponseWriter, r *http.Request, usualTimeout time.Duration,
+) (context.Context, context.CancelFunc, *params.Form, error) {
+	form, err := params.Read(w, r, s.ledger)
+	if err != nil {
+		return r.Context(), func() {}, nil, err
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errTimeout)
-	return ctx, cancel, nil
+	form.Allow("timeout") // Grafana adds a data source's to that of each query, and the first counts
+	timeout, err := form.Duration("timeout", usualTimeout)
+	if err != nil || timeout == 0 {
+		return r.Context(), func() {}, form, err
+	}
+	ctx, cancel := context.WithTimeoutCause(r.Context(), timeout, errTimeout)
+	return ctx, cancel, form, nil
+}
+
+// sendRest calls send, which writes the end of an answer whose query has closed. The handler's buffers hold so many bytes meanwhile.
+// The timeout in ctx covers that write too.
+func sendRest(ctx context.Context, out *respond.Compressor, heldBytes int, send func()) {
+	if flow.ShrinkBuffers(ctx, int64(heldBytes)) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, gate.SmallReadTime)
+		defer cancel()
+	}
+	defer out.Interrupt(ctx)()
+	send()
 }
 
 // A queryLog shows operators how long PromQL queries take, and which are slow.

@@ -30,7 +30,12 @@ func (s *server) serveTSDBStatus(w http.ResponseWriter, r *http.Request) {
 	memory := s.ledger.Empty(flow.Large)
 	defer memory.Release()
 	var overrides stream.OverrideSet
-	stats, err := s.countSeries(w, r, memory, &overrides)
+	var stats cardinality.Stats
+	ctx, cancel, form, err := s.readForm(w, r, 0)
+	defer cancel()
+	if err == nil {
+		stats, err = s.countSeries(ctx, r, form, memory, &overrides)
+	}
 	s.outcomes.Record(w, r, "tsdb_status", respond.PrometheusStatus(err), err)
 	if err != nil {
 		Enveloped(nil).Refuse(w, r, fault.From(err))
@@ -51,19 +56,12 @@ func (s *server) serveTSDBStatus(w http.ResponseWriter, r *http.Request) {
 		Data cardinality.Stats `json:"data"`
 	}{ending, stats})
 	_ = memory.Resize(min(memory.Bytes(), int64(cap(text)))) // a slow client may keep this for long; shrinking cannot fail
-	out.End(text, false)
+	sendRest(ctx, out, 0, func() { out.End(text, false) })
 }
 
 func (s *server) countSeries(
-	w http.ResponseWriter, r *http.Request, memory *flow.Reservation, overrides *stream.OverrideSet,
+	ctx context.Context, r *http.Request, form *params.Form, memory *flow.Reservation, overrides *stream.OverrideSet,
 ) (none cardinality.Stats, _ error) {
-	form, err := params.Read(w, r, s.ledger)
-	if err != nil {
-		return none, err
-	}
-	defer form.Release()
-	ctx, cancel, badTimeout := withTimeout(r.Context(), form, 0)
-	defer cancel()
 	req, badRange := s.listRequest(form, stream.LabelNames, "") // for which match[] is optional
 	req.Content = stream.Keys
 	limit, badLimit := limitOf(form)
@@ -71,14 +69,13 @@ func (s *server) countSeries(
 		badLimit = fault.New(fault.BadRequest, "limit must be from 1 to %d", maxStatsLimit)
 	}
 	scope, badScope := form.Scope()
-	if err := cmp.Or(badTimeout, badRange, badLimit, badScope, form.RefuseMisplaced()); err != nil {
+	if err := cmp.Or(badRange, badLimit, badScope, form.RefuseMisplaced()); err != nil {
 		return none, err
 	}
 	tables := min(maxStatsBytes, s.ledger.Size()/statsShare)
-	if err := memory.Resize(2*tables + form.Bytes()); err != nil { // as much again, for the answer
+	if err := memory.Resize(2 * tables); err != nil { // as much again, for the answer
 		return none, err
 	}
-	form.Release()
 	who := query.Client{Address: r.RemoteAddr, Scope: scope, Purpose: "cardinality", Overrides: overrides}
 	return cardinality.Count(nameReader{ctx, s.open, req, who}, cmp.Or(limit, defaultStatsLimit), tables)
 }

@@ -36,7 +36,7 @@ func versionOf(t *topology.Topology, tally stream.Query) stream.Query {
 
 // inputOf returns the present input of some reads.
 func (c *Cache) inputOf(ctx context.Context, reads []stream.Request, isTallied bool, who query.Client) (in input, err error) {
-	who.Purpose, who.Plan = "tally", nil
+	who.Purpose, who.Plan, who.Overhead = "tally", nil, 0
 	in = input{isTallied: isTallied, cutoff: series.MinTime}
 	for i := 0; i < len(reads); i++ {
 		read := backend.TallyOf(reads[i])

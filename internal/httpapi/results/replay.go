@@ -9,9 +9,10 @@ import (
 // A replay gives some steps of an entry.
 type replay struct {
 	*entry
-	wanted steps
-	done   int               // records
-	memory *flow.Reservation // also of the entry, which the cache may drop meanwhile
+	wanted   steps
+	done     int               // records
+	memory   *flow.Reservation // also of the entry, which the cache may drop meanwhile
+	overhead *flow.Reservation // the caller's
 
 	decoder chunk.Decoder
 	encoder chunk.Encoder
@@ -26,7 +27,7 @@ func newReplay(e *entry, wanted steps, ledger *flow.Ledger, overhead int64) *rep
 	if err != nil {
 		return nil
 	}
-	return &replay{entry: e, wanted: wanted, memory: memory}
+	return &replay{entry: e, wanted: wanted, overhead: memory.Split(overhead), memory: memory}
 }
 
 // yieldWhile passes on the next records, for as long as they are due. It reports whether to go on.

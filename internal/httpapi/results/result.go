@@ -190,6 +190,7 @@ func (r *Result) Close() {
 	}
 	if r.replay != nil {
 		r.replay.memory.Release()
+		flow.KeepBuffers(r.ctx, r.replay.overhead)
 	}
 	r.keep()
 	r.dropDraft()

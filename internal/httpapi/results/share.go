@@ -14,6 +14,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/token"
@@ -76,15 +77,20 @@ type batch struct {
 
 // An outcome is a batch's whole result, or its failure.
 type outcome struct {
-	records       []stream.Record
-	err           error
-	plan          *promql.Plan
-	compiledNotes int  // that the plan had before it ran
-	isRange       bool // of which each member wants one step
-	overrides     stream.OverrideSet
-	id            ID
-	isRemembered  bool
-	memory        *flow.Reservation
+	records            []stream.Record
+	err                error
+	plan               *promql.Plan
+	compiledNotes      int  // that the plan had before it ran
+	isRange            bool // of which each member wants one step
+	overrides          stream.OverrideSet
+	id                 ID
+	isRemembered       bool
+	memory, planMemory *flow.Reservation
+}
+
+func (o *outcome) release() {
+	o.memory.Release()
+	o.planMemory.Release()
 }
 
 var errTooLarge = errors.New("the result is too large to share")
@@ -126,12 +132,19 @@ func (b *Batcher) Open(ctx context.Context, req stream.Query, who query.Client, 
 		b.leave(joined)
 		return nil, o.err
 	}
-	memory, err := b.cache.ledger.Reserve(flow.Large, codecBytes+who.Overhead)
-	result := &sharedResult{outcome: o, ctx: ctx, who: who, leave: sync.OnceFunc(func() { memory.Release(); b.leave(joined) })}
-	if isUseless || err != nil { // admission may find other memory
-		result.Close()
+	var memory *flow.Reservation
+	if !isUseless {
+		memory, _ = b.cache.ledger.Reserve(flow.Large, codecBytes+who.Overhead)
+	}
+	if memory == nil { // admission may find other memory
+		b.leave(joined)
 		return b.cache.Open(ctx, req, who, compile)
 	}
+	result := &sharedResult{outcome: o, ctx: ctx, who: who, leave: sync.OnceFunc(func() {
+		flow.KeepBuffers(ctx, memory.Split(who.Overhead))
+		memory.Release()
+		b.leave(joined)
+	})}
 	if result.wanted = (steps{series.MinTime, series.MaxTime}); o.isRange {
 		result.wanted = steps{req.Start, req.End}
 	}
@@ -176,7 +189,7 @@ func (b *Batcher) leave(left *batch) (hadTurn bool) {
 	if left.members--; left.members == 0 && left.cancel != nil {
 		left.cancel()
 		if left.outcome != nil {
-			left.outcome.memory.Release()
+			left.outcome.release()
 		}
 	}
 	return left.isAlone
@@ -195,8 +208,9 @@ func (b *Batcher) passTurn(id queryID) {
 		next.isAlone = true
 		close(next.ready)
 	default:
-		var ctx context.Context
-		ctx, next.cancel = context.WithCancel(context.WithoutCancel(next.values))
+		// The batch has a ticket of its own, since a member's may bar it from Large memory.
+		ctx := flow.WithPlace(context.WithoutCancel(next.values), b.cache.ledger.TicketOf(next.values).Place())
+		ctx, next.cancel = context.WithCancel(ctx)
 		go b.computeTogether(ctx, id, next)
 	}
 }
@@ -215,6 +229,9 @@ func (b *Batcher) computeAlone(ctx context.Context, id queryID, q question) (Sou
 func (b *Batcher) computeTogether(ctx context.Context, id queryID, together *batch) {
 	o := &outcome{memory: b.cache.ledger.Empty(flow.Large)}
 	q := together.latest
+	q.who.Overhead = 0 // the members reserve their own, once there is something to send
+	// Each member has reserved as much for its own plan, so this cannot pass the limit by more than half.
+	o.planMemory = b.cache.ledger.Charge(flow.Plans, params.PlanBytes(q.req.PromQL))
 	if together.timing == nearSecond {
 		q.req = covering(q.req, together.earliest)
 		o.isRange = q.req.Step > 0
@@ -225,7 +242,7 @@ func (b *Batcher) computeTogether(ctx context.Context, id queryID, together *bat
 	}
 	b.mu.Lock()
 	if together.outcome = o; together.members == 0 {
-		o.memory.Release()
+		o.release()
 	}
 	close(together.ready)
 	b.mu.Unlock()

@@ -4,14 +4,19 @@
 //
 //	mux.HandleFunc("GET /api/v1/query", route.Read, s.serveQuery)
 //
+// Every handler runs within a flow.Request, so none can release its memory before its last byte is sent.
+//
 // The Mux only records the rules. Package node looks up a request's rule, and enforces it before the handler runs.
 // The look-up goes by the pattern that matches, not by the URL, so no spelling of a path reaches a handler on easier terms.
 package route
 
 import (
+	"maps"
 	"net/http"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/httpapi/gate"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/link/auth"
@@ -93,5 +98,12 @@ func (m *Mux) Find(r *http.Request) (http.Handler, Rule) {
 	return handler, m.rules[pattern]
 }
 
-// ServeHTTP passes r to its handler, without a check.
-func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) { m.mux.ServeHTTP(w, r) }
+// ServeHTTP passes r to its handler, without a check. The request's memory stays reserved until that has returned.
+func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	ctx, memory := flow.WithRequest(r.Context())
+	defer memory.End()
+	m.mux.ServeHTTP(w, r.WithContext(ctx))
+}
+
+// Patterns returns those of all endpoints, in order.
+func (m *Mux) Patterns() []string { return slices.Sorted(maps.Keys(m.rules))[1:] }

@@ -29,7 +29,6 @@ func (s *server) serveInventory(answer func(context.Context, stream.Query, query
 		if err != nil {
 			return err
 		}
-		defer form.Release()
 		req, plan, err := form.ExportPlan(s.Topology, "")
 		if err := cmp.Or(err, form.RefuseScope(), form.RefuseUnread()); err != nil {
 			return err

@@ -176,6 +176,8 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 	if err != nil {
 		return task.Outcome{}, err
 	}
+	ctx, held := flow.WithRequest(ctx)
+	defer held.End()
 	form, err := params.FromValues(ctx, t.Parameters, granted, s.Ledger)
 	if err != nil {
 		return task.Outcome{}, err

@@ -42,12 +42,14 @@ func ask[Reply any](ctx context.Context, p *Pruner, route hedge.Route, needed in
 		patience := p.stragglers.patience(route.Tier)
 		late := time.NewTimer(patience)
 		defer late.Stop()
+		calls, cancelCalls := context.WithCancel(context.Background())
+		defer func() { p.outlast(pending, cancelCalls, func() { <-outcomes }) }()
 		askNext := func() {
 			node := unasked[0]
 			unasked, pending = unasked[1:], pending+1
 			late.Reset(patience)
 			go func() {
-				calling, ended := p.stragglers.follow(route.Tier, node, patience)
+				calling, ended := p.stragglers.follow(calls, route.Tier, node, patience)
 				reply, err := wire.CallCBOR[Reply](calling, p.cfg.Network, node, method, request)
 				ended(err)
 				outcomes <- outcome{node, reply, err}
@@ -78,6 +80,26 @@ func ask[Reply any](ctx context.Context, p *Pruner, route hedge.Route, needed in
 			}
 		}
 	}
+}
+
+// outlast lets the calls go on that are pending when their round frees its memory. They only buy knowledge, so they run
+// on a loan, and are cancelled if the ledger has no idle memory. awaitOne waits until one of them has ended.
+func (p *Pruner) outlast(pending int, cancel, awaitOne func()) {
+	if pending == 0 {
+		cancel()
+		return
+	}
+	loan := p.cfg.Ledger.NewLoan(cancel)
+	if !loan.Grow(int64(pending) * (childBytes + maxTermsBytes)) {
+		loan.End()
+		return
+	}
+	go func() {
+		defer loan.End()
+		for range pending {
+			awaitOne()
+		}
+	}()
 }
 
 // order returns the nodes to ask, the most promising first. It also returns those of them that are not silent.
@@ -133,13 +155,16 @@ func (s *stragglers) patience(tier int) time.Duration {
 }
 
 // follow returns the context for a call that begins now, and the function to call with its outcome.
-func (s *stragglers) follow(tier int, node *topology.Node, patience time.Duration) (_ context.Context, ended func(error)) {
+func (s *stragglers) follow(ctx context.Context, tier int, node *topology.Node, patience time.Duration) (_ context.Context, ended func(error)) {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(tier+1)*callTime)
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(tier+1)*callTime)
 	late := time.AfterFunc(patience, func() { s.noteLag(ctx, node, overdue) })
 	return ctx, func(err error) {
 		late.Stop()
-		cancel()
+		wasCancelled := errors.Is(ctx.Err(), context.Canceled)
+		if cancel(); wasCancelled { // which says nothing about the node
+			return
+		}
 		if errors.Is(err, context.DeadlineExceeded) {
 			s.noteLag(context.Background(), node, silent)
 			return

@@ -99,6 +99,11 @@ func (r *rig) report(what string) e2e.Peaks {
 			r.t.Errorf("%s: a %s passed its cap with %+v", what, role, peak)
 		}
 	}
+	for _, name := range []string{"root-0", "mid-0", "leaf-0", "leaf-1"} { // the ledger alone must keep these loads in bounds
+		if shed := r.Metric(name, "sluice_memory_shed_total"); shed > 0 {
+			r.t.Errorf("%s: %s came so close to its cap that it shed %v requests", what, name, shed)
+		}
+	}
 	r.t.Logf("%s: peak MiB: %s", what, strings.Join(text, ", "))
 	return peaks
 }
