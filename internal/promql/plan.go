@@ -3,7 +3,6 @@ package promql
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"sync"
 	"time"
 
@@ -216,29 +215,6 @@ func (p *Plan) StageBytes() int {
 
 // zoneBytes is what the zone's rules take in all the stages.
 func (p *Plan) zoneBytes() int { return p.streams * len(p.Zone.Rules()) }
-
-func (p *Plan) note(note error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.notes) < maxNotes {
-		p.notes.Add(note)
-	}
-}
-
-// Notes returns the warnings and remarks so far, as Prometheus words them.
-func (p *Plan) Notes() annotations.Annotations {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return maps.Clone(p.notes)
-}
-
-// TakeNotesOf adds what another plan has found, which has computed some of p's steps in its place.
-func (p *Plan) TakeNotesOf(other *Plan) {
-	for _, note := range other.Notes() {
-		p.note(note)
-	}
-	p.NoteSparse(other.SparseInterval())
-}
 
 // An evaluation is one opening of a plan.
 type evaluation struct {

@@ -49,14 +49,14 @@ func TestSharingCatchesMutants(t *testing.T) {
 			"	now, _, err := r.inputOf(known.steps, false)\n	switch", "	switch"},
 		"results are remembered across scopes": {"TestAResultIsRememberedOnlyForItsScope", "question.go", "q.who.Scope.String()", `""`},
 		"results are shared across scopes":     {viewers, "share.go", "who.Scope.String()", `""`},
-		"a query joins a batch that has begun": {viewers, "share.go", "	default:\n", "	default:\n		b.next[id] = next\n",
-			"	b.mu.Unlock()\n	b.passTurn(id)", "	b.next[id] = nil\n	b.mu.Unlock()\n	b.passTurn(id)"},
+		"a query joins a batch that has begun": {viewers, "share.go", "b.beginTurn(ended.id), next)\n", "b.beginTurn(ended.id), next)\n		b.turns[ended.id].next = next\n",
+			"	close(together.ready)\n", "	close(together.ready)\n	own.next = nil\n"},
 		"a batch takes its first member's time":  {viewers, "share.go", " || q.req.Start >= next.latest.req.Start", ""},
 		"an instant gets all steps of its batch": {instants, "share.go", "result.wanted = steps{req.Start, req.End}", ""},
 		"any instant is a step":                  {instants, "instants.go", " && !q.dependsOnItsRange()", ""},
 		"a ranked instant is a step":             {instants, "instants.go", " && !plan.Order.IsPartOfResult()", ""},
 		"an instant fails with its neighbour":    {instants, "share.go", "o.isRange && o.mayBeOfOtherSteps()", "false"},
-		"a batch loses its warnings":             {viewers, "share.go", "r.who.Plan.TakeNotesOf(r.plan)", ""},
+		"a batch loses its warnings":             {viewers, "share.go", "r.who.Plan.TakeNotesOf(r.plan, r.promQL)", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, m[1], m[2:]...)

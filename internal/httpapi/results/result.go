@@ -161,7 +161,7 @@ func (r *Result) keep() {
 func (r *Result) joined(yield func(stream.Record, error) bool) {
 	r.who.Plan.NoteSparse(r.replay.sparse)
 	if r.rest != nil {
-		defer r.who.Plan.TakeNotesOf(r.restPlan)
+		defer r.who.Plan.TakeNotesOf(r.restPlan, r.req.PromQL)
 		for record, err := range backend.Records(r.ctx, r.rest) {
 			if err != nil {
 				yield(nil, err)
@@ -185,6 +185,7 @@ func (r *Result) dropDraft() {
 
 // Close cancels the query if it still runs, or else remembers its result, and frees its memory.
 func (r *Result) Close() {
+	defer r.Sending() // also after a panic, or identical queries would wait for this one
 	if r.rest != nil {
 		r.rest.Close()
 	}
@@ -194,5 +195,4 @@ func (r *Result) Close() {
 	}
 	r.keep()
 	r.dropDraft()
-	r.Sending()
 }

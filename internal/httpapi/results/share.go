@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -43,7 +44,8 @@ type Source interface {
 //	asked      A    B   C  D       E
 //	computed   [ for A ...... ][ for B, C and D ][ for E ...... ]
 //
-// However many viewers there are, each waits for two computations at most, and the cluster runs one at a time.
+// However many viewers there are, each waits for two computations at most, and the cluster runs one at a time. But a viewer
+// spends only a small part of its time on another's computation. After that its batch begins, beside the one that is late.
 //
 // A query that is alone streams its result as usual, and holds the next batch up only until it begins to send. So nobody
 // waits for a slow client. A batch's result is held in memory. If it outgrows its share, each query runs by itself.
@@ -52,8 +54,17 @@ type Batcher struct {
 	shared prometheus.Counter
 
 	mu sync.Mutex
-	// next has an entry for each query that is being computed: the batch that waits for it, or nil.
-	next map[queryID]*batch
+	// turns has the latest computation of each query that is being computed.
+	turns map[queryID]*turn
+}
+
+// A query waits for its turn for one part in patienceShare of its timeout, and for maxPatience at most.
+const patienceShare, maxPatience = 10, 10 * time.Second
+
+// A turn is one computation's hold on its query.
+type turn struct {
+	id   queryID
+	next *batch // that waits for it, or nil; under Batcher.mu
 }
 
 // A queryID is the same for the queries that must get the same answer.
@@ -70,8 +81,8 @@ type batch struct {
 	cancel context.CancelFunc // set once it is being computed
 	ready  chan struct{}
 
-	// isAlone says that the turn has come to a single member, which computes by itself.
-	isAlone bool
+	// own is set if the turn has come to a single member, which computes by itself.
+	own     *turn
 	outcome *outcome
 }
 
@@ -80,6 +91,7 @@ type outcome struct {
 	records            []stream.Record
 	err                error
 	plan               *promql.Plan
+	promQL             string
 	compiledNotes      int  // that the plan had before it ran
 	isRange            bool // of which each member wants one step
 	overrides          stream.OverrideSet
@@ -98,7 +110,7 @@ var errTooLarge = errors.New("the result is too large to share")
 // NewBatcher returns a batcher that computes through a cache.
 func NewBatcher(cache *Cache, metrics prometheus.Registerer) *Batcher {
 	return &Batcher{
-		cache: cache, next: make(map[queryID]*batch),
+		cache: cache, turns: make(map[queryID]*turn),
 		shared: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 			Name: "sluice_shared_queries_total", Help: "PromQL queries that were answered by one computation together with others.",
 		}),
@@ -110,21 +122,15 @@ func NewBatcher(cache *Cache, metrics prometheus.Registerer) *Batcher {
 func (b *Batcher) Open(ctx context.Context, req stream.Query, who query.Client, compile Compiler, isNow bool) (Source, error) {
 	q := question{req, who, compile}
 	timing := q.timing(isNow)
-	id := idOf(ctx, req, who, timing)
-	joined := b.join(ctx, id, q, timing)
+	present, joined := b.join(ctx, idOf(ctx, req, who, timing), q, timing)
 	if joined == nil {
-		return b.computeAlone(ctx, id, q)
+		return b.computeAlone(ctx, present, q)
 	}
-	select {
-	case <-joined.ready:
-	case <-ctx.Done():
-		if b.leave(joined) {
-			b.passTurn(id)
-		}
-		return nil, context.Cause(ctx)
+	if err := b.await(ctx, present, joined); err != nil {
+		return nil, err
 	}
-	if joined.isAlone {
-		return b.computeAlone(ctx, id, q)
+	if joined.own != nil {
+		return b.computeAlone(ctx, joined.own, q)
 	}
 	o := joined.outcome
 	isUseless := errors.Is(o.err, errTooLarge) || o.isRange && o.mayBeOfOtherSteps()
@@ -162,28 +168,51 @@ func idOf(ctx context.Context, req stream.Query, who query.Client, t timing) (id
 	return queryID(hash.Sum(id[:0]))
 }
 
-// join returns the batch that a query waits in, or nil if it has the turn at once.
-func (b *Batcher) join(ctx context.Context, id queryID, q question, t timing) *batch {
+// join returns the query's present turn, and the batch that waits for it. Without a batch, the turn is the caller's.
+func (b *Batcher) join(ctx context.Context, id queryID, q question, t timing) (*turn, *batch) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	next, isComputed := b.next[id]
-	if !isComputed {
-		b.next[id] = nil
-		return nil
+	present := b.turns[id]
+	if present == nil {
+		return b.beginTurn(id), nil
 	}
-	if next == nil {
-		next = &batch{timing: t, earliest: q.req.Start, ready: make(chan struct{})}
-		b.next[id] = next
+	if present.next == nil {
+		present.next = &batch{timing: t, earliest: q.req.Start, ready: make(chan struct{})}
 	}
+	next := present.next
 	if next.members++; next.values == nil || q.req.Start >= next.latest.req.Start {
 		next.latest, next.values = q, ctx
 	}
 	next.earliest = min(next.earliest, q.req.Start)
-	return next
+	return present, next
 }
 
-// leave takes a member out of a batch. It reports whether that member had been given the turn.
-func (b *Batcher) leave(left *batch) (hadTurn bool) {
+// beginTurn needs b.mu.
+func (b *Batcher) beginTurn(id queryID) *turn {
+	b.turns[id] = &turn{id: id}
+	return b.turns[id]
+}
+
+// await waits until a member's batch is ready. If it fails, the member has left.
+func (b *Batcher) await(ctx context.Context, ahead *turn, joined *batch) error {
+	patience := maxPatience
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)/patienceShare)
+	}
+	defer time.AfterFunc(patience, func() { b.pass(ahead) }).Stop()
+	select {
+	case <-joined.ready:
+		return nil
+	case <-ctx.Done():
+		if own := b.leave(joined); own != nil {
+			b.pass(own)
+		}
+		return context.Cause(ctx)
+	}
+}
+
+// leave takes a member out of a batch. It returns the turn that this member had been given, if any.
+func (b *Batcher) leave(left *batch) *turn {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if left.members--; left.members == 0 && left.cancel != nil {
@@ -192,41 +221,45 @@ func (b *Batcher) leave(left *batch) (hadTurn bool) {
 			left.outcome.release()
 		}
 	}
-	return left.isAlone
+	return left.own
 }
 
-// passTurn follows each computation, and begins the next.
-func (b *Batcher) passTurn(id queryID) {
+// pass ends a turn, and begins the next. It does nothing if the turn has ended before.
+func (b *Batcher) pass(ended *turn) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	next := b.next[id]
-	b.next[id] = nil
-	switch {
+	switch next := ended.next; {
+	case b.turns[ended.id] != ended:
 	case next == nil || next.members == 0:
-		delete(b.next, id)
+		delete(b.turns, ended.id)
 	case next.members == 1:
-		next.isAlone = true
+		next.own = b.beginTurn(ended.id)
 		close(next.ready)
 	default:
 		// The batch has a ticket of its own, since a member's may bar it from Large memory.
 		ctx := flow.WithPlace(context.WithoutCancel(next.values), b.cache.ledger.TicketOf(next.values).Place())
 		ctx, next.cancel = context.WithCancel(ctx)
-		go b.computeTogether(ctx, id, next)
+		go b.computeTogether(ctx, b.beginTurn(ended.id), next)
 	}
 }
 
-func (b *Batcher) computeAlone(ctx context.Context, id queryID, q question) (Source, error) {
-	result, err := b.cache.open(ctx, q)
+func (b *Batcher) computeAlone(ctx context.Context, own *turn, q question) (Source, error) {
+	var result *Result
+	err := fault.Contain(func() (err error) {
+		result, err = b.cache.open(ctx, q)
+		return err
+	})
 	if err != nil {
-		b.passTurn(id)
+		b.pass(own)
 		return nil, err
 	}
-	result.onSending = sync.OnceFunc(func() { b.passTurn(id) })
+	result.onSending = func() { b.pass(own) }
 	return result, nil
 }
 
 // computeTogether runs until the result is whole, or the last member has left.
-func (b *Batcher) computeTogether(ctx context.Context, id queryID, together *batch) {
+func (b *Batcher) computeTogether(ctx context.Context, own *turn, together *batch) {
+	defer b.pass(own)
 	o := &outcome{memory: b.cache.ledger.Empty(flow.Large)}
 	q := together.latest
 	q.who.Overhead = 0 // the members reserve their own, once there is something to send
@@ -241,12 +274,11 @@ func (b *Batcher) computeTogether(ctx context.Context, id queryID, together *bat
 		o.records = nil
 	}
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	if together.outcome = o; together.members == 0 {
 		o.release()
 	}
 	close(together.ready)
-	b.mu.Unlock()
-	b.passTurn(id)
 }
 
 func (o *outcome) compute(ctx context.Context, cache *Cache, q question) (err error) {
@@ -255,7 +287,8 @@ func (o *outcome) compute(ctx context.Context, cache *Cache, q question) (err er
 	if o.plan, err = q.compile(&q.req); err != nil {
 		return err
 	}
-	q.who.Plan, q.who.Overrides, o.compiledNotes = o.plan, &o.overrides, len(o.plan.Notes())
+	q.who.Plan, q.who.Overrides = o.plan, &o.overrides
+	o.promQL, o.compiledNotes = q.req.PromQL, len(o.plan.Notes())
 	result, err := cache.open(ctx, q)
 	if err != nil {
 		return err
@@ -298,7 +331,7 @@ func (r *sharedResult) Records() iter.Seq2[stream.Record, error] {
 		if r.isRange { // whose only notes are from its compiler, and may concern ranges
 			r.who.Plan.NoteSparse(r.plan.SparseInterval())
 		} else {
-			r.who.Plan.TakeNotesOf(r.plan)
+			r.who.Plan.TakeNotesOf(r.plan, r.promQL)
 		}
 		r.who.Overrides.Add(r.overrides.All())
 		all := replay{entry: &entry{records: r.records}, wanted: r.wanted}

@@ -32,6 +32,7 @@ type stopwatch struct {
 	t                     *testing.T
 	series                int
 	failure               error
+	panics                atomic.Bool // the next computation does
 	computations, running atomic.Int64
 }
 
@@ -39,8 +40,8 @@ func newStopwatch(t *testing.T) *stopwatch {
 	s := &stopwatch{t: t, series: 1}
 	s.Batcher = NewBatcher(New(s.open, topology.Hold(&topology.Topology{Shards: 1}), flow.NewLedger(32<<20), nil), nil)
 	t.Cleanup(func() {
-		if synctest.Wait(); len(s.next) > 0 || s.cache.ledger.Reserved() > 0 || s.running.Load() > 0 {
-			t.Errorf("%d queries, %d bytes and %d computations are left", len(s.next), s.cache.ledger.Reserved(), s.running.Load())
+		if synctest.Wait(); len(s.turns) > 0 || s.cache.ledger.Reserved() > 0 || s.running.Load() > 0 {
+			t.Errorf("%d queries, %d bytes and %d computations are left", len(s.turns), s.cache.ledger.Reserved(), s.running.Load())
 		}
 	})
 	return s
@@ -55,6 +56,9 @@ func (s *stopwatch) open(ctx context.Context, req stream.Query, who query.Client
 	case <-time.After(computing):
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
+	}
+	if s.panics.Swap(false) {
+		panic("a bug in the engine")
 	}
 	who.Overrides.Add(stream.Overrides{Shards: []int{7}})
 	who.Plan.NoteSparse(time.Hour)
@@ -203,4 +207,37 @@ func TestAViewerThatLeavesEndsOnlyItsOwnQuery(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAPanicHoldsUpNoLaterQuery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStopwatch(t)
+		s.panics.Store(true)
+		func() {
+			defer func() { _ = recover() }() // as the HTTP server does
+			if err := s.view(t.Context(), "a", selector.Unlimited(), nil); !fault.Is(err, fault.Internal) {
+				t.Errorf("the query that panics gets %v", err)
+			}
+		}()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		began := time.Now()
+		if err := s.view(ctx, "a", selector.Unlimited(), nil); err != nil || time.Since(began) > computing {
+			t.Errorf("the next query gets %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+func TestAQueryThatWorksAloneDoesNotTimeOutBehindItsTwin(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the race detector crashes if two threads fire timers of one bubble
+	synctest.Test(t, func(t *testing.T) {
+		s := newStopwatch(t)
+		crowd(func(int) {
+			ctx, cancel := context.WithTimeout(t.Context(), computing*6/5)
+			defer cancel()
+			if err := s.view(ctx, "a", selector.Unlimited(), nil); err != nil {
+				t.Errorf("a viewer gets %v", err)
+			}
+		})
+	})
 }
