@@ -15,5 +15,6 @@ In one process, with no node answering, one sweep of this tree held 163,000 goro
 We have no heap profile or log line to show that sweeps ran on the fleet.
 
 **Fix.** All such calls together may take a sixteenth of the server's memory, and one sweep now holds 132 MiB with its links. Further calls are dropped, so the streams of a worker that is really frozen can then last until its links break, after 8 s.
+In case the cause was another, a query server now also [sheds load near its cap](../memory-from-first-byte-to-last.md), whatever holds the memory. It can refuse and end requests, but not work that no request owns. That has not been run at full size.
 
 **Test.** `TestASweepThatNobodyAnswersHoldsLittleMemory` in `internal/query`. [One later run](../a-storm-on-24-machines.md) repeated the case with the same tree, 800 shards and 1,500 connections, but with 1 million samples a second and 8 workers' machines. Writes stalled there too, and the root peaked at 1.45 GB. That supports the cause, and does not prove it.
