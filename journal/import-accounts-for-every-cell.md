@@ -49,4 +49,6 @@ A dry run of 5 million rows with `--tz` (1,000 meters, two columns, a tenth of t
 | Before | 4.68 s | 3.45 to 5.15 s | 9.33 s |
 | After | 4.72 s | 3.59 to 6.13 s | 9.86 s |
 
+A file whose first dates are ambiguous is read ahead until one settles their order. Each such row used to get a question of its own, which was never shown. With only the first, 1.3 million rows that begin with twelve ambiguous days take 3.2 s, against 43.7 s before and 1.4 s with `--date-order` (one run each).
+
 A reading whose time is empty now has no flag that skips it. Filling dates down would be a new feature, and wrong for a logger that has lost its clock.

@@ -24,7 +24,7 @@ func (f *importFlags) withCommands(cmd *cobra.Command, err error) error {
 	if !ok || len(question.Choices) == 0 {
 		return err
 	}
-	choices, obstacle := f.workingChoices(cmd, question.Choices)
+	choices, obstacle := f.workingChoices(cmd, question)
 	if choices == nil {
 		if obstacle != nil && !errors.Is(obstacle, importer.ErrNoTable) && !f.stdinIsCut {
 			return fmt.Errorf("%w\nThere is also a fault that no flag mends: %v", err, obstacle) //nolint:errorlint // the question is the error
@@ -49,14 +49,14 @@ func (f *importFlags) withCommands(cmd *cobra.Command, err error) error {
 // These bound the commands that a question prints, the trials that find them, and the questions that one command answers.
 const maxCommands, maxTrials, maxAnswers = 16, 96, 6
 
-// workingChoices tries each choice on the first rows of the tables. It drops those that fail, and completes those that
+// workingChoices tries each answer to a question on the first rows of the tables. It drops those that fail, and completes those that
 // lead to further questions. They keep their order, but for those that discard duplicates, which come last.
 // obstacle is the first error that has no answer.
-func (f *importFlags) workingChoices(cmd *cobra.Command, choices []mapping.Choice) (working []mapping.Choice, obstacle error) {
+func (f *importFlags) workingChoices(cmd *cobra.Command, question *mapping.Question) (working []mapping.Choice, obstacle error) {
 	var lossy []mapping.Choice
 	trials := 0
-	var try func(choice mapping.Choice, answers int)
-	try = func(choice mapping.Choice, answers int) {
+	var try func(choice mapping.Choice, answers int, mayMerge bool)
+	try = func(choice mapping.Choice, answers int, mayMerge bool) {
 		if trials++; trials > maxTrials || len(working) == maxCommands {
 			return
 		}
@@ -67,7 +67,11 @@ func (f *importFlags) workingChoices(cmd *cobra.Command, choices []mapping.Choic
 		switch further, ok := errors.AsType[*mapping.Question](err); {
 		case ok && further.Choices != nil && answers < maxAnswers:
 			for _, answer := range further.Choices {
-				try(choice.And(answer), answers+1)
+				if mayMerge && slices.Contains(answer.Flags, "--duplicates") {
+					obstacle = cmp.Or(obstacle, err)
+				} else {
+					try(choice.And(answer), answers+1, mayMerge || further.MayMerge)
+				}
 			}
 		case err != nil:
 			obstacle = cmp.Or(obstacle, err)
@@ -77,8 +81,8 @@ func (f *importFlags) workingChoices(cmd *cobra.Command, choices []mapping.Choic
 			working = append(working, choice)
 		}
 	}
-	for _, choice := range choices {
-		try(choice, 1)
+	for _, choice := range question.Choices {
+		try(choice, 1, question.MayMerge)
 	}
 	working = append(working, lossy...)
 	return working[:min(len(working), maxCommands)], obstacle

@@ -111,7 +111,7 @@ func readMapping(path string) (mapping.Options, error) {
 // writeDraft writes a mapping for the likeliest command that reads the tables, and shows what that mapping would save.
 func (f *importFlags) writeDraft(cmd *cobra.Command, cfg importer.Config) error {
 	var guess mapping.Choice
-	if choices, _ := f.workingChoices(cmd, []mapping.Choice{{}}); choices != nil {
+	if choices, _ := f.workingChoices(cmd, &mapping.Question{Choices: []mapping.Choice{{}}}); choices != nil {
 		guess = choices[0]
 	}
 	guessed, err := f.trialConfig(cmd, guess.Flags)

@@ -71,7 +71,7 @@ func (r *resolver) settleHour() error {
 			previous = &s
 		}
 		slices.SortStableFunc(rows[file], func(a, b *mapping.Sample) int { return cmp.Compare(a.Line, b.Line) })
-		if r.Mapping.IntervalEnd {
+		if r.Mapping.IntervalEnd && r.Mapping.Period == 0 { // a period is read as its start
 			previous, rows[file], next[file] = r.settleEdge(previous, rows[file], next[file])
 		}
 		if len(rows[file]) == 0 {

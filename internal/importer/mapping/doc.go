@@ -39,6 +39,7 @@
 //	transformer, inverter, turbine,       A label                                the same; without id or name, any
 //	circuit, channel, plant, building,                                           number
 //	room, unit, metric, tag
+//	id                                    A label, if no other name is a label's any number; cells that seldom repeat
 //	value                                 The only readings. Beside __name__,
 //	                                      and in InfluxDB's CSV, the other
 //	                                      columns of text are then labels.

@@ -171,8 +171,9 @@ func (m *mapper) needsValue(c *column) bool {
 func (m *mapper) askAboutEmptyLabel(c *column) error {
 	labels := filter(m.labels, func(other *column) bool { return other == c || !other.stated })
 	return &Question{
-		Reason:  fmt.Sprintf("the label %s is empty; if the row belongs to the one above, as under merged cells, fill it in", list(c)),
-		Choices: []Choice{{"such rows as series without that label", m.flagsFor(labelFlag, labels)}},
+		Reason:   fmt.Sprintf("the label %s is empty; if the row belongs to the one above, as under merged cells, fill it in", list(c)),
+		Choices:  []Choice{{"such rows as series without that label", m.flagsFor(labelFlag, labels)}},
+		MayMerge: true,
 	}
 }
 

@@ -84,6 +84,7 @@ func (n name) isZoned(list ...string) bool {
 func (n name) isLabel() bool {
 	return n.is(labelNames, "id", "name") || n.is(textLabelNames, "id", "name")
 }
+func (n name) isID() bool    { return n.joined() == "id" }
 func (n name) isValue() bool { return n.joined() == "value" }
 
 // timeRole returns the part of a time that a name like year or min stands for, or else Time.

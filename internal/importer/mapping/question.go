@@ -25,6 +25,8 @@ type Question struct {
 	Choices []Choice
 	// Hint, if set, says how to get the readings that no choice has.
 	Hint string
+	// MayMerge says that the choices are wrong if they give a series two values for one time. --duplicates must not hide that.
+	MayMerge bool
 }
 
 func (q *Question) Error() string { return q.Reason }

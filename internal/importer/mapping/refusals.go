@@ -108,7 +108,7 @@ func (l *layout) guardFor(c *column) (guard, bool) {
 	case c.role == "":
 		return guard{c, func(text string) bool { return !l.isAbsent(text) }, "and its name gives it no role"}, true
 	case c.folder && c.role != "":
-	case c.role == Label && !l.spellsOutSeries && c.words.is(textLabelNames):
+	case c.role == Label && !l.spellsOutSeries && (c.words.is(textLabelNames) || c.words.isID()):
 		return guard{c, func(text string) bool { return hasDigit(text) && cell.IsNumber(text) }, "which may be an id or a reading"}, true
 	case c.role == Label && !l.spellsOutSeries:
 		return guard{c, isFraction, "which may be an id or a reading"}, true
@@ -162,6 +162,8 @@ func (l *layout) objection(c *column, first head) string {
 		why = "which is no time, although its name says so"
 	case c.folder && c.role == Drop && c.words.is(partOfDayNames) && l.mayTellTime(c) && !slices.ContainsFunc(l.withRole(Drop), isFolderOfDates):
 		why = "which may be a part of the time"
+	case c.role == Label && !c.folder && c.words.isID() && !repeatsCells(c, first):
+		why = "and as a label would make a series of nearly every row"
 	case c.role == OptionalLabel && !c.folder && c.content() != text && !c.words.isLabel():
 		why = "which may be a label or not"
 	case c.presumed && !c.most(cell.IsNumber), isOmitted && c.words.endsIn(unitNames) && c.content() == text && !l.states(Role.isLabel):
@@ -233,6 +235,13 @@ func numbersRows(c *column, first head) bool {
 		return ok
 	})
 	return ok && greatest-least+1 == len(seen) && (least == 0 || least == 1 || len(seen) > 2 && !c.unnamed)
+}
+
+// repeatsCells reports whether the first rows have each of a column's cells twice, on average.
+func repeatsCells(c *column, first head) bool {
+	distinct, rows := make(map[string]bool), 0
+	first.each(c, func(text string, _ int64) bool { distinct[text], rows = true, rows+1; return true })
+	return rows >= 2*len(distinct)
 }
 
 // A variety sums up the numbers of a column, as far as they tell readings from ids and statuses.

@@ -146,6 +146,8 @@ type rules struct {
 	remaining Role
 	// hasValue says that the readings are in a column named value, or in times of day. No other column is then one unasked.
 	hasValue bool
+	// hasOnlyID says that nothing but a column named id can say whose the readings are. Beside a label, it may number the rows.
+	hasOnlyID bool
 	// mayOmit says that flags leave out the columns that they omit. A file must list them all. So must flags
 	// that name a column which this table lacks, since it may be here under another name.
 	mayOmit bool
@@ -160,6 +162,8 @@ func (l *layout) newRules() rules {
 			r.remaining = s.Role
 		}
 	}
+	r.hasOnlyID = !r.statesLabels && !r.statesReadings && r.remaining == "" && !l.FromFile && !l.spellsOutSeries && l.allLabels == nil &&
+		!slices.ContainsFunc(l.columns, func(c *column) bool { return c.words.isLabel() })
 	return r
 }
 
@@ -179,6 +183,8 @@ func (r rules) roleOf(c *column) (_ Role, presumed bool) {
 		return Drop, false
 	case n.isLabel() && r.allLabels == nil, c.folder, strings.EqualFold(c.header, metricName):
 		return r.unlessOmitted(Label, r.statesLabels), false
+	case n.isID() && r.hasOnlyID:
+		return Label, false
 	case n.is(zoneNames) && !r.times.hasZone: // it may say that the times are local, so only its own statement leaves it out
 		return "", false
 	case r.remaining != "" && (!c.unnamed || len(c.sample) > 0) && (r.remaining == Reading || !n.isValue() && !n.endsIn(unitNames)):

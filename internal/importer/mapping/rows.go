@@ -78,11 +78,14 @@ type mapper struct {
 	parser   cell.Parser
 	zone     cell.Zone
 	out      Samples
+	// doubt is the error for the first ambiguous cell.
+	doubt error
 	// headerLines has the repeats of the header that are yet to come.
 	headerLines []int64
 
 	// Rows often repeat the time or the labels of the one before.
 	lastTimeText, lastClockText string
+	ambiguousTimeText           string
 	lastTime, lastClock         cell.Time
 	lastLabelRow                int
 	lastSeries                  int32
@@ -115,7 +118,6 @@ func (r *Reader) mapBatch(batch *table.Batch, parser cell.Parser) (_ *Samples, _
 	m.keyCache, m.headerLines = &r.keyCache, batch.HeaderLines
 	m.out = Samples{List: make([]Sample, 0, len(batch.Lines)*len(m.values)), sums: make([]float64, len(m.values))}
 	m.out.Rows = int64(len(batch.Lines))
-	var doubt error
 	for row, line := range batch.Lines {
 		m.noteHeaders(line)
 		before := len(m.out.List)
@@ -127,12 +129,12 @@ func (r *Reader) mapBatch(batch *table.Batch, parser cell.Parser) (_ *Samples, _
 		case err == nil:
 		case !cell.IsAmbiguity(err):
 			return nil, m.parser.Known, rowError{err, row}
-		case doubt == nil:
-			doubt = rowError{err, row}
+		case m.doubt == nil:
+			m.doubt = rowError{err, row}
 		}
 	}
 	m.noteHeaders(math.MaxInt64)
-	return &m.out, m.parser.Known, doubt
+	return &m.out, m.parser.Known, m.doubt
 }
 
 func (m *mapper) text(c *column, row int) string { return m.batch.Columns[c.index].Text(row) }

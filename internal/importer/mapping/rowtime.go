@@ -123,14 +123,21 @@ func (m *mapper) mainTime(row int) (cell.Time, error) {
 		}
 		return t, nil
 	}
-	if text := vector.Text(row); text != m.lastTimeText {
+	if text := vector.Text(row); text == m.ambiguousTimeText && text != "" {
+		return cell.Time{}, m.doubt // only the first is shown, and the block is mapped again once that is settled
+	} else if text != m.lastTimeText {
 		if err := m.checkRange(m.times.main, text); err != nil {
 			return cell.Time{}, err
 		}
 		t, err := m.parser.Time(m.times.main.timeText(text))
-		if errors.Is(err, cell.ErrNoTime) && !hasDigit(text) {
+		switch {
+		case err == nil:
+		case errors.Is(err, cell.ErrNoTime) && !hasDigit(text):
 			return t, err
-		} else if err != nil {
+		case m.doubt != nil && cell.IsAmbiguity(err):
+			m.ambiguousTimeText = text
+			return t, err
+		default:
 			return t, m.askAboutTime(m.times.main.timeText(text), err)
 		}
 		m.lastTimeText, m.lastTime = text, t

@@ -159,6 +159,9 @@ func (l *layout) takeReservedDate() error {
 		}
 		// Beside another, a name like time may have only times of day.
 		year, month, day := withTimeRole(free, Year), withTimeRole(free, Month), withTimeRole(free, Day)
+		if inFolders && day == nil && month != nil { // as in yr=2026/mo=12/dt=14
+			day = cmp.Or(filter(named, func(c *column) bool { return c.isWhole() && !c.mayHoldTimes() && !c.words.isZoned("time", "timestamp") })...)
+		}
 		isAlone := len(named) == 1 && day == nil
 		dates := filter(named, func(c *column) bool { return c.mayHoldTimes() && (isAlone || placeholderOf(c) == 0) })
 		switch {

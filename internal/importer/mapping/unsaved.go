@@ -55,7 +55,7 @@ func (n name) within(texts ...string) bool {
 func (l *layout) findUnsaved(first head, unitRows [][]string) (texts []string) {
 	for _, c := range l.columns {
 		switch {
-		case c.stated || c.folder || c.words.isPlain():
+		case c.stated || c.folder || c.words.isPlain() || c.isIndex():
 		case c.role.isTime(), l.isIdle(c, first):
 			texts = append(texts, c.header)
 		}

@@ -19,7 +19,7 @@ func (l *layout) findZone() {
 	t := &l.times
 	for _, c := range t.all() {
 		offset, unclear := offsetInName(c.header)
-		isReserved := c.words.isTime() || c.words.timeRole() != Time || c.unnamed
+		isReserved := c.words.isTime() || c.words.timeRole() != Time || c.unnamed || c.isIndex()
 		switch {
 		case l.FromFile && !c.words.isTime(), c == t.zone: // utc_offset says nothing about the times
 		case offset != nil && (*offset == 0 || l.Zone == nil):

@@ -107,7 +107,7 @@ func (u importer) choose(output, answer string) string {
 	return ""
 }
 
-func (u importer) expect(want map[string]float64) {
+func (u importer) saved() map[string]float64 {
 	out := u.must(fmt.Sprintf(`export --quiet --server %s --match {case="%s"} --all-time --format ndjson`, u.url, u.label))
 	got := make(map[string]float64)
 	for line := range strings.Lines(out) {
@@ -122,7 +122,11 @@ func (u importer) expect(want map[string]float64) {
 			got[fmt.Sprint(s.Metric, at)] = s.Values[i]
 		}
 	}
-	if !maps.Equal(got, want) {
+	return got
+}
+
+func (u importer) expect(want map[string]float64) {
+	if got := u.saved(); !maps.Equal(got, want) {
 		u.Fatalf("the cluster holds\n%v, not\n%v", got, want)
 	}
 }
