@@ -27,7 +27,7 @@ func TestAGeneratedSheetGivesItsSamplesOrNothing(t *testing.T) {
 			writeTable(t, u.path, s.text)
 
 			draft := filepath.Join(dir, "draft.json")
-			u.run(slices.Concat(s.needed, []string{"--dry-run", "--draft " + draft}))
+			u.run(slices.Concat(s.needed, s.spelling, []string{"--dry-run", "--draft " + draft}))
 			if status, _ := u.run([]string{"--mapping " + draft}); status == 0 {
 				u.requireSamples("the untouched draft")
 				if text, _ := os.ReadFile(draft); regexp.MustCompile(`true|"absent"|"repeated_hour"`).Match(text) { // or the import had failed

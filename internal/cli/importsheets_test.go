@@ -32,6 +32,8 @@ type sheet struct {
 
 	// needed are the flags for what no cell can show, and stated those for what the manual says to state.
 	needed, stated []string
+	// spelling has the flags that leave a draft nothing to guess about dates, numbers and the title.
+	spelling []string
 	// truths has every flag, with its value, that is true of the sheet.
 	truths map[string]bool
 	// mayAsk says that the stated flags leave a doubt, and mayStop that no flag can settle it.
@@ -79,6 +81,8 @@ func newSheet(seed uint64) *sheet {
 	case "02.01.06":
 		s.state("--date-order dmy")
 	}
+	order := map[bool]string{true: "mdy", false: "dmy"}[s.dateLayout == "1/2/2006"]
+	s.spelling = []string{"--drop-label title", "--date-order " + order}
 	s.holds("--skip-untimed", "--drop-label title", "--repeated-hour rows", "--repeated-hour unbroken", "--after-dash end")
 	s.stated = append(s.stated, "--repeated-hour rows")
 	oneOf(s, s.starts, s.starts, s.ranges, s.ends, s.gasDays, s.periods, s.columns)()
@@ -223,6 +227,7 @@ func (s *sheet) write() {
 	if code == charmap.Windows1252 {
 		s.state("--encoding windows-1252")
 	}
+	s.spelling = append(s.spelling, "--decimal "+map[bool]string{true: ",", false: "."}[delimiter == ";"])
 	if s.IntN(4) == 0 {
 		slices.Reverse(s.rows)
 	}
@@ -274,9 +279,10 @@ func (s *sheet) titleLines() []string {
 	case 0:
 		return []string{"Substation Høvik Nord January", ""}
 	case 1:
-		s.title, s.labels = oneOf(s, "Substation {substation} January", "Substation {substation} *"), `,substation="Høvik Nord"`
+		name := oneOf(s, "Høvik Nord", "Høvik")
+		s.title, s.labels = oneOf(s, "Substation {substation}"+strings.TrimPrefix("Høvik Nord January", name), "Substation {substation} *"), fmt.Sprintf(",substation=%q", name)
 		s.mayAsk = s.mayAsk || strings.HasSuffix(s.title, "*")
-		s.holds("--label substation=Høvik Nord")
+		s.holds("--label substation=" + name)
 		return []string{"Substation Høvik Nord January"}
 	}
 	return nil
