@@ -19,7 +19,11 @@ var sheets = flag.Int("sheets", 200, "how many sheets to generate for import")
 // those that no cell can replace, and with its untouched draft. Then it runs every command that those imports print.
 func TestAGeneratedSheetGivesItsSamplesOrNothing(t *testing.T) {
 	long.Only(t)
-	for seed := range uint64(*sheets) {
+	count := *sheets
+	if long.Short() {
+		count /= 20
+	}
+	for seed := range uint64(count) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s, dir := newSheet(seed), t.TempDir()

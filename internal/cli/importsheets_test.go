@@ -275,15 +275,16 @@ func (s *sheet) write() {
 
 // titleLines may return a title, from which a pattern may take a label, in one way or in several.
 func (s *sheet) titleLines() []string {
+	const title = "Substation Høvik Nord January"
 	switch s.IntN(4) {
 	case 0:
-		return []string{"Substation Høvik Nord January", ""}
+		return []string{title, ""}
 	case 1:
 		name := oneOf(s, "Høvik Nord", "Høvik")
-		s.title, s.labels = oneOf(s, "Substation {substation}"+strings.TrimPrefix("Høvik Nord January", name), "Substation {substation} *"), fmt.Sprintf(",substation=%q", name)
+		s.title, s.labels = oneOf(s, strings.Replace(title, name, "{substation}", 1), "Substation {substation} *"), fmt.Sprintf(",substation=%q", name)
 		s.mayAsk = s.mayAsk || strings.HasSuffix(s.title, "*")
 		s.holds("--label substation=" + name)
-		return []string{"Substation Høvik Nord January"}
+		return []string{title}
 	}
 	return nil
 }
