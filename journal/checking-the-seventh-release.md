@@ -26,7 +26,7 @@ The six releases' data opened whole on that commit too, and the upgrade under lo
 - Each of the six releases made a cluster with TLS, which was then stopped or killed. All 67,200 samples were read through every pair of replicas. For the last two, so were archived days, and their tokens, backups and Iceberg tables went on.
 - A cluster of 94bc2de8 with TLS was upgraded node by node, and then got workers. Meanwhile it confirmed 1,203 writes, and answered 234 queries and 73 exports of both clients. No answer lacked a confirmed write, and no request failed unless its own root was restarting.
 - `TestPruningBesideNodesOfTheLastRelease` and `TestPruningBesideARefill` are new. Both fail if a shard that cannot tell is left out.
-- The recorded archives of this release are of commit fab01cdf, since a commit cannot name itself. They add notaries, a server's record of its writes, and computed values.
+- The recorded archives of this release were first made by a commit from shortly before it, since a commit cannot name itself, and later again by cb4f9845. They add notaries, a server's record of its writes, and computed values.
 
 ## The generated night
 

@@ -49,3 +49,13 @@ A test starts 94bc2de8 on the disks of fd531f7c, holds it at version 4 with a st
 **What stayed for 94bc2de8,** and can go with it: `Standing.GuardsCopy`, the `Layout` of a task's outcome and `roll_call` in an override, which its nodes or clients still read or send, and the refusal in `Reply.MayUpgrade`. The user's operator token stays for good, since that release's manual offers it to scripts.
 
 The recorded disks of 94bc2de8 first took 1.9 MB, against 184 KB for cbf88cf3. Its stores fill their reserve of room with random bytes. The recording now zeroes those files, which gives 192 KB.
+
+## The third time
+
+With cb4f9845 as the last release, links begin at version 5. That refuses 94bc2de8, and at last cbf88cf3 too. Version 6 [tells a copy from its original](bugs/a-copy-reached-its-originals-added-nodes.md).
+
+**What went:** every question about a link's version, with the unpacked names and the second try without blocks; the roll call before a limited token; a join's way back from leaves that know no tables; probes that a replica does not support; and the fields that only 94bc2de8 read or sent. Each field was checked against the source of cb4f9845, which reads none of them.
+
+**What stayed,** although it was made for 94bc2de8. The spelling of a limited token's rights and the stamp of a table of months are stored data. cb4f9845 sends `task.run.scoped`, and its replicas read `Reply.MayUpgrade`. A write's reply keeps four unused bytes, whose place cb4f9845 counts on.
+
+The archives of the seventh release had been recorded by a commit that never reached the main branch, so nobody could have made them again. They are now of cb4f9845. An edge excerpt is not among them: a store drops it once its job has expired, so after two weeks the archive would have tested nothing. A test has cb4f9845 make one in each run.

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 	"kestrelgrid.example/sluice/internal/link/auth"
@@ -45,18 +44,13 @@ Its query servers get queries once they have started.`,
 			if machine.Leaves+machine.Mids+machine.Roots+machine.Workers > 0 && !cmd.Flags().Changed("nodes") {
 				machine.Storage = 0
 			}
-			hasDefaultWorkers := !cmd.Flags().Changed("workers") && machine.Storage+machine.Leaves+machine.Mids > 0
-			if hasDefaultWorkers {
+			if !cmd.Flags().Changed("workers") && machine.Storage+machine.Leaves+machine.Mids > 0 {
 				machine.Workers = cluster.DefaultWorkers
 			}
 			if credentials == "" && servers.isSecure(cmd) {
 				return usagef("the new nodes need certificates; give the folder that `sluice certs` made as --credentials")
 			}
 			added, err := postAdmin[admin.Added](cmd, &servers, admin.AddMachinePath, machine)
-			if hasDefaultWorkers && fault.Is(err, fault.BadRequest) { // a server of release 94bc2de8 knows no workers
-				machine.Workers = 0
-				added, err = postAdmin[admin.Added](cmd, &servers, admin.AddMachinePath, machine)
-			}
 			if err != nil {
 				return err
 			}

@@ -75,9 +75,6 @@ func newTokenAddCommand() *cobra.Command {
 				return usageError{err}
 			}
 			if _, err := postAdmin[struct{}](cmd, &servers, admin.AddTokenPath, t); err != nil {
-				if len(match) > 0 && strings.Contains(err.Error(), "the rights are") { // which were valid here
-					return errors.New("the server runs a release that cannot limit a token to some series; upgrade every node first")
-				}
 				return err
 			}
 			_, err := fmt.Fprintln(cmd.OutOrStdout(), secret)

@@ -76,7 +76,7 @@ func (a *auditor) ask(ctx context.Context, t *topology.Topology, req wire.HoldsR
 func (a *auditor) forgetUndoneSplits(held series.Residue) {
 	dropped := a.forget(func(r series.Residue, floor stream.Entry) bool {
 		isWithin := r.Remainder%held.Modulus == held.Remainder
-		return r.Remainder != held.Remainder && isWithin && floor == a.atStart[r.Modulus][r.Remainder].Entry
+		return r.Remainder != held.Remainder && isWithin && floor == a.atStart[r.Modulus][r.Remainder]
 	})
 	for _, residue := range dropped {
 		a.cfg.Log.Warn("the cluster has gone back to before a growth, so the server forgets its writes to a shard that no longer exists",

@@ -102,7 +102,7 @@ func TestTheFileOfRelease94bc2de8IsTakenOver(t *testing.T) {
 	folder := t.TempDir()
 	files := &filePair{Files: *FilesIn(folder, &topology.Topology{Cluster: "c"}, "root-0")}
 	must(t, os.WriteFile(filepath.Join(folder, "root-0@c.confirmed.json"), old, 0o666))
-	want := stream.Floors{2: {0: {Entry: stream.Entry{Term: 2000, Index: 9}}, 1: {Entry: stream.Entry{Term: 3, Index: 7}}}}
+	want := stream.Floors{2: {0: {Term: 2000, Index: 9}, 1: {Term: 3, Index: 7}}}
 	for range 3 { // the second write overwrites the old file, with fewer bytes
 		if got := files.load(discard); !isEqual(got, want) {
 			t.Fatalf("the floors are %v, want %v", got, want)

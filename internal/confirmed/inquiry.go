@@ -26,19 +26,19 @@ const (
 // The roots answer for the mids and leaves, so the replica itself asks only those that no root has heard from.
 // The answers can only reveal a loss, which takes two bad disks, so it does not wait for servers that stay silent.
 func LastSaved(ctx context.Context, network wire.Network, t *topology.Topology, shard int) wire.Position {
-	var last wire.Remembered
+	var last wire.Position
 	unheard := belowRoots(t)
 	ask := func(servers []*topology.Node, timeout time.Duration, req wire.LastSavedRequest) map[string]wire.LastSavedReply {
 		return askAll[wire.LastSavedReply](ctx, network, servers, timeout, wire.LastSaved, req)
 	}
 	for _, reply := range ask(t.Tier(t.Height()), rootTimeout, wire.LastSavedRequest{Shard: shard}) {
-		last = latest(last, reply.Remembered)
+		last = latest(last, reply.Position)
 		unheard = slices.DeleteFunc(unheard, func(server *topology.Node) bool { return !slices.Contains(reply.Unheard, server.Name) })
 	}
 	for _, reply := range ask(unheard, inquiryTimeout, wire.LastSavedRequest{Shard: shard, OwnOnly: true}) {
-		last = latest(last, reply.Remembered)
+		last = latest(last, reply.Position)
 	}
-	return last.Position
+	return last
 }
 
 // inquiries lets the questions that come at about the same time share one inquiry.
@@ -51,7 +51,7 @@ type inquiries struct {
 // findings are what a root has learnt from the mids and leaves.
 type findings struct {
 	// floors has the highest floor of each shard.
-	floors map[int]wire.Remembered
+	floors map[int]wire.Position
 	// unheard names the servers that did not answer.
 	unheard []string
 }
@@ -63,26 +63,22 @@ func (k *Keeper) answerLastSaved(_ *topology.Node, req wire.LastSavedRequest) (w
 	if !req.OwnOnly {
 		below = k.confirmedBelow()
 	}
-	return wire.LastSavedReply{Remembered: latest(below.floors[req.Shard], k.remembered(req.Shard)), Unheard: below.unheard}, nil
+	return wire.LastSavedReply{Position: latest(below.floors[req.Shard], wire.Position(k.floorOf(req.Shard))), Unheard: below.unheard}, nil
 }
 
-func (k *Keeper) remembered(shard int) wire.Remembered {
-	return wire.Remembered{Position: wire.Position(k.floorOf(shard))}
-}
-
-func latest(a, b wire.Remembered) wire.Remembered {
-	if a.Last().Less(b.Last()) {
-		return wire.Remembered{Position: b.Last()}
+func latest(a, b wire.Position) wire.Position {
+	if a.Less(b) {
+		return b
 	}
-	return wire.Remembered{Position: a.Last()}
+	return a
 }
 
 // answerConfirmed answers wire.Confirmed, with the floor of every shard that has one.
-func (k *Keeper) answerConfirmed(*topology.Node, struct{}) (map[int]wire.Remembered, error) {
-	floors := make(map[int]wire.Remembered)
+func (k *Keeper) answerConfirmed(*topology.Node, struct{}) (map[int]wire.Position, error) {
+	floors := make(map[int]wire.Position)
 	for shard := range k.knownShards() {
-		if k.floorOf(shard).Index > 0 {
-			floors[shard] = k.remembered(shard)
+		if floor := k.floorOf(shard); floor.Index > 0 {
+			floors[shard] = wire.Position(floor)
 		}
 	}
 	return floors, nil
@@ -124,8 +120,8 @@ func (k *Keeper) confirmedBelow() findings {
 // inquire asks all mids and leaves for their floors.
 func (k *Keeper) inquire() findings {
 	servers := belowRoots(k.cfg.Topology.Snapshot())
-	answers := askAll[map[int]wire.Remembered](k.ctx, k.cfg.Network, servers, inquiryTimeout, wire.Confirmed, struct{}{})
-	found := findings{floors: make(map[int]wire.Remembered)}
+	answers := askAll[map[int]wire.Position](k.ctx, k.cfg.Network, servers, inquiryTimeout, wire.Confirmed, struct{}{})
+	found := findings{floors: make(map[int]wire.Position)}
 	for _, server := range servers {
 		floors, isHeard := answers[server.Name]
 		if !isHeard {

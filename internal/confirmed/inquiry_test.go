@@ -19,7 +19,7 @@ func TestAServerNamesItsFloorsOnShardsThatItsTopologyLacks(t *testing.T) {
 	k.Raise(series.Residue{Remainder: 1, Modulus: 2}, onHeir)
 
 	floors, err := k.answerConfirmed(nil, struct{}{})
-	if err != nil || len(floors) != 2 || floors[0].Position != onParent || floors[1].Position != onHeir {
+	if err != nil || len(floors) != 2 || floors[0] != onParent || floors[1] != onHeir {
 		t.Errorf("got %+v, %v", floors, err)
 	}
 }

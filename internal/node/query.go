@@ -90,7 +90,7 @@ func newQueryServer(n *node) (*queryServer, error) {
 	})
 	admin.Register(n.mux, admin.Config{
 		Topology: n.topology, Network: n.network, Placer: p, Spreader: spreader, Ledger: n.ledger, Log: n.Log, Gather: service.Gather,
-		LinkVersion: n.network.Version, Undecided: q.writer.Undecided, Floors: writer.Floors(),
+		Undecided: q.writer.Undecided, Floors: writer.Floors(),
 	})
 	service.RecallCancellations()
 	service.Register(n.mux)

@@ -113,7 +113,7 @@ func (b *broadcast) read(ev *evaluation, l *layout, s span, onRoot records) reco
 			own = emit(record)
 			return own
 		})
-		if err != nil && own == nil && (fault.ReasonOf(err) == fault.TooNew || fault.From(err).NeverFits()) {
+		if err != nil && own == nil && fault.From(err).NeverFits() {
 			b.tables[len(b.tables)-1].isGivenUp = true
 			return errTablesRefused
 		}

@@ -17,10 +17,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-var (
-	errOldLeaf   = fault.New(fault.Unavailable, "the query needs a newer release").Because(fault.TooNew)
-	errSmallLeaf = &fault.Error{Code: fault.MemoryBudget, NeededBytes: 2, LimitBytes: 1}
-)
+var errSmallLeaf = &fault.Error{Code: fault.MemoryBudget, NeededBytes: 2, LimitBytes: 1}
 
 func seriesOf(pairs ...string) stored {
 	set := make(map[string]string)
@@ -142,7 +139,7 @@ func TestRandomJoins(t *testing.T) {
 					if mixed.tablesSent <= requests {
 						return nil
 					}
-					return pick(g.Rand, errOldLeaf, errSmallLeaf)
+					return errSmallLeaf
 				}
 				for name, tree := range map[string]*tree{"passes and faults": harsh, "leaves that refuse tables": mixed} {
 					if problem := difference(got, answer(tree, req), false); problem != "" {

@@ -30,8 +30,6 @@ type streamAttempt struct {
 	formerEnd time.Time
 	// standing is its replica's when it opened, or nil while that is the one which the request expects.
 	standing *stream.Standing
-	// allowsBlocks says that its request has a field which a node of release 94bc2de8 refuses.
-	allowsBlocks bool
 }
 
 // open asks node for the rest of the input.
@@ -62,10 +60,6 @@ func (a *streamAttempt) send(grant flow.Grant) {
 		req.ShardCount = r.req.topology.GrownTo()
 	}
 	req.Confirmed = a.confirmed()
-	if req.BlocksAfter > 0 && r.cfg.Network.IsBefore(a.node, transport.Version5) {
-		req.BlocksAfter = 0
-	}
-	a.allowsBlocks = req.BlocksAfter > 0
 	if a.tier > 0 {
 		req.Streams = max(r.req.Streams, streamsOf(r.req.plan))
 		if !r.pump.Started() && !in.late { // a query that runs stands in no queue

@@ -145,14 +145,6 @@ func (in *input) poll(a *streamAttempt) error {
 		in.reopen(a)
 		return nil
 	}
-	if fault.ReasonOf(err) == fault.TooNew && a.allowsBlocks { // the link was not connected yet, so its version was unknown
-		in.rest.BlocksAfter = 0
-		in.restart(a)
-		return nil
-	}
-	if fault.ReasonOf(err) == fault.TooNew && len(in.rest.Tables) > 0 { // the node is sound, and the root has another way
-		return err
-	}
 	if fault.ReasonOf(err) == fault.Split {
 		in.run.cfg.Topology.LagsBehind(a.node)
 	}

@@ -10,4 +10,4 @@
 
 **Fix.** In a table of months or years, the property with the version's number also has the period. The last release then takes the table for another program's, and leaves it alone. Putting the period into the job's description would not have done, since `--overwrite` overrules that. Tables of days are as they were.
 
-**Test.** `TestTheLastReleaseAddsNoDayToATableOfMonths` in `internal/dev/e2e/upgrade`.
+**Test.** `TestAReleaseWithoutMonthsAddsNoDayToATableOfMonths` in `internal/dev/e2e/upgrade`.

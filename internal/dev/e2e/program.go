@@ -140,7 +140,7 @@ func Lacks(t testing.TB, format string, args ...any) {
 }
 
 // LastRelease is the only earlier commit whose programs may run beside today's.
-const LastRelease = "94bc2de8"
+const LastRelease = "cb4f9845"
 
 // releases keeps the binaries that Release has built, for all tests of the package.
 var releases struct {

@@ -122,7 +122,7 @@ func TestNodesThatHoldAnotherShardAreNotBelieved(t *testing.T) {
 
 func TestTwoReplicasThatLackAConfirmedWriteAreNoQuorum(t *testing.T) {
 	for name, s := range map[string]setup{"from the root": plain(20, 1, 1), "through mids and leaves": plain(20, 1, 1, 1, 1)} {
-		s.data.confirmed = stream.Floors{1: {0: {Entry: stream.Entry{Term: 1, Index: 9}}}}
+		s.data.confirmed = stream.Floors{1: {0: {Term: 1, Index: 9}}}
 		scenario(t, name, s, func(_ *testing.T, c *cluster) { c.requireNoQuorum(nil) })
 	}
 }

@@ -41,7 +41,7 @@ func TestTheSurvivorThatHasAppliedTheMostIsRead(t *testing.T) {
 		s := plain(400, 1, 1)
 		s.data.applied = func(replica int) uint64 { return map[bool]uint64{true: 9, false: 8}[replica == best] }
 		s.data.knows = func(_ int, standing *stream.Standing) { standing.IsBehind, standing.Voters = true, [3]uint64{1, 2, 3} }
-		s.data.confirmed = stream.Floors{1: {0: {Entry: stream.Entry{Term: 1, Index: 10}}}}
+		s.data.confirmed = stream.Floors{1: {0: {Term: 1, Index: 10}}}
 		scenario(t, string(rune('a'+best)), s, func(t *testing.T, c *cluster) {
 			replicas := c.topology.Replicas(0)
 			var read []string

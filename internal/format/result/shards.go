@@ -14,7 +14,7 @@ const (
 // A View is what a job must know of the cluster, as its client sees it, before it begins.
 type View struct {
 	ShardCount
-	// Scope is the client's selector.Scope as text, if that is limited. A server of release 94bc2de8 applies none.
+	// Scope is the client's selector.Scope as text, if that is limited.
 	Scope string `json:"scope,omitempty"`
 	// ExtraLabels are those that a proxy sets on every series that the client writes. Release cb4f9845 does not tell.
 	ExtraLabels map[string]string `json:"extra_labels,omitempty"`

@@ -114,8 +114,6 @@ type Outcome struct {
 	// Columns has a bit for each label column that has a value.
 	Columns  uint64   `json:"columns"`
 	Warnings []string `json:"warnings,omitempty"`
-	// Layout repeats the task's. Only a client of release 94bc2de8 reads it.
-	Layout table.Layout `json:"layout,omitzero"`
 	// Day is all that a task with a Day has beside its Parts.
 	Day DayOutcome `json:"day,omitzero"`
 	// ZoneDigest is that of the calendar which the task has followed, if any.

@@ -46,8 +46,6 @@ type Config struct {
 	Log      *slog.Logger
 	// Gather returns the state of the cluster.
 	Gather func(context.Context) *status.Cluster
-	// LinkVersion is transport.Network.Version.
-	LinkVersion func(context.Context, *topology.Node) (uint32, error)
 	// Undecided is write.Coordinator.Undecided.
 	Undecided func(context.Context, *topology.Node) ([]int, error)
 }

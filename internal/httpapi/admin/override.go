@@ -23,8 +23,6 @@ type OverrideRequest struct {
 	KeepMap string `json:"keep_map,omitempty"`
 	// KeepSplit gives up the samples that a shard from before a split holds for a new shard which has lost them.
 	KeepSplit bool `json:"keep_split,omitempty"`
-	// RollCall changes nothing. The client of release 94bc2de8 sends it.
-	RollCall bool `json:"roll_call,omitempty"`
 }
 
 // An Overridden is a replica that was waiting, and whether the override reached it.

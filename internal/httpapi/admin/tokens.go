@@ -8,12 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
-	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/clustermap"
@@ -103,39 +100,12 @@ func (cfg Config) addToken(ctx context.Context, d *delivery, t token.Token) (non
 	if err := t.Validate(); err != nil {
 		return none, err
 	}
-	if t.Rights.IsLimited() {
-		if err := cfg.requireScopes(ctx); err != nil {
-			return none, err
-		}
-	}
 	if _, err = cfg.changeTokens(ctx, d, t.Name, func(s token.Set) (token.Set, error) { return s.Add(t) }); err == nil {
 		_, match := t.Rights.Split()
 		cfg.Log.Info("an operator has added a token", "token", token.NameOf(ctx), "name", t.Name, "rights", t.Rights.String(), "match", match,
 			"max_new_series", t.MaxNewSeries, "max_exports", t.MaxExports)
 	}
 	return none, err
-}
-
-// requireScopes fails if a running node is of a release that has no limited tokens, and would refuse a new one.
-// A node that is down cannot be asked, and need not be: [token.Rights] gives such a token no right there.
-func (cfg Config) requireScopes(ctx context.Context) error {
-	const atOnce, patience = 256, 2 * time.Second
-	var asking errgroup.Group
-	asking.SetLimit(atOnce)
-	for _, n := range cfg.Topology.Snapshot().Nodes {
-		if n.Is(cfg.Spreader.Self) {
-			continue
-		}
-		asking.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, patience)
-			defer cancel()
-			if version, err := cfg.LinkVersion(ctx, n); err == nil && version < transport.Version5 {
-				return fault.New(fault.BadRequest, "%s runs a release that cannot limit a token to some series; upgrade every node first", n.Name)
-			}
-			return nil
-		})
-	}
-	return asking.Wait()
 }
 
 func (cfg Config) limitToken(ctx context.Context, d *delivery, req TokenLimits) (none struct{}, err error) {

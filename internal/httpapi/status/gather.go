@@ -86,7 +86,7 @@ func New(cfg Config) *Service {
 type question struct {
 	// Below asks about the node's descendants instead of the node.
 	Below bool `json:"below,omitempty"`
-	// Nodes asks about those nodes instead. Release 94bc2de8 ignores it, and reports on itself.
+	// Nodes asks about those nodes instead.
 	Nodes []string `json:"nodes,omitempty"`
 	// Cancel is the id of a query to end.
 	Cancel string `json:"cancel,omitempty"`

@@ -36,7 +36,7 @@ import (
 const (
 	offerCall = "task.offer" // task.Search → task.Worker
 	runCall   = "task.run"
-	// scopedCall is runCall for a task with a Scope. A worker of release 94bc2de8 would drop that field, and write every series.
+	// scopedCall is runCall for a task with a Scope. The worker refuses it if that field has been lost.
 	scopedCall  = "task.run.scoped"
 	restoreCall = "task.restore"
 	pollCall    = "task.poll"

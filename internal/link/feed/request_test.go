@@ -26,7 +26,7 @@ var full = feed.OpenRequest{
 		Content: stream.Keys, Label: "l", Thin: 3, Hidden: true, Version: true, Grace: true, NeverExpired: true, MinEdit: 7, KnownEdit: 8, BlocksAfter: 9,
 		Tally:  &stream.Bounds{After: series.Cursor{Key: series.Key("l"), Time: 4}, Through: series.Key("y")},
 		Shards: []int{0, 799}, Stage: []byte("{}"), Tables: []byte("t"), Groups: []byte("{}"), AllowPartial: true, AllowUnconfirmed: true, ShardWait: time.Second,
-		Modulus: 1600, ShardCount: 801, Confirmed: stream.Floors{800: {799: {Entry: stream.Entry{Term: 2000, Index: 9}}}},
+		Modulus: 1600, ShardCount: 801, Confirmed: stream.Floors{800: {799: {Term: 2000, Index: 9}}},
 	},
 }
 

@@ -20,11 +20,11 @@
 // The protocol is internal, and made so that nodes can be upgraded one at a time:
 //
 //   - Versions. Each end names the range of versions that it speaks, and the link uses the newest that both do. A
-//     release that changes the messages also speaks the version before. This one speaks versions 4 to 6.
+//     release that changes the messages also speaks the version before. This one speaks versions 5 and 6.
 //   - Fields. A request is a CBOR map from field numbers to values, declared once in stream.Request. A field that is
 //     zero is left out, so an older node serves every request that does not use a new field. It refuses the others as
 //     unavailable, and its parent tries a spare. The two fields for admission only advise, so the parent first asks
-//     again without them. So does the field that allows a witness to send blocks.
+//     again without them.
 //   - Errors carry a code and a fault.Reason. Nothing decides by a message.
 //   - Records. A child sends a new kind of record only if a field of the request asks for it.
 //   - Replicas have a version of their own. A shard uses new entries, messages and files only once all three know them.
@@ -41,9 +41,9 @@
 //	open           parent          First credit and frame size; the request.
 //	credit         parent          More credit, counted in buffer sizes, and the frame size wanted.
 //	data           child           The frame's number, and how long the child waited for its own inputs; records.
-//	packed         storage node    Version 3, to another machine. The frame's number and size; its records, packed
+//	packed         storage node    To another machine. The frame's number and size; its records, packed
 //	                               without the last four bytes. 82 and 83 begin a digest.
-//	sparse         child           Version 3. As data, but with the interval that end will give in place of the wait.
+//	sparse         child           As data, but with the interval that end will give in place of the wait.
 //	                               It is sent when that interval has grown.
 //	need           child           The next record does not fit the frame size.
 //	probe, status  parent, child   A count of the work that the child has done with nothing to send, and for how long
@@ -53,7 +53,7 @@
 //	                               too short for; an error or nothing.
 //	call, reply    caller, callee  Writes, replication, status and tasks.
 //	rented         callee          The link is past the callee's share, so the caller closes it after its last call.
-//	goodbye        callee          Version 3, when it stops. Its id is the highest of any call that it has begun, so
+//	goodbye        callee          When it stops. Its id is the highest of any call that it has begun, so
 //	                               the caller may safely repeat the later ones.
 //	receipt        callee          While it reads a call that takes over 20 ms: after 16 KiB or more, and at most
 //	                               every 250 ms. It shows that a peer lives while a ping waits behind a long call.

@@ -36,16 +36,13 @@ type versionRange struct{ Oldest, Newest uint32 }
 
 // The versions that this release speaks.
 const (
-	// Version4 is the newest that 94bc2de8 speaks.
-	Version4 = 4
-	// Version5 adds the Blocks record. It also tells the releases after 94bc2de8 from that one and cbf88cf3, which both speak
-	// Version4, so that a later release can refuse those two.
-	Version5 = 5
+	// version5 is the newest that cb4f9845 speaks. No earlier release does.
+	version5 = 5
 	// version6 adds the name of the cluster's copy to the hello. It changes no other message.
 	version6 = 6
 )
 
-var supported = versionRange{Oldest: Version4, Newest: version6}
+var supported = versionRange{Oldest: version5, Newest: version6}
 
 // agree returns the version of a link between two releases, or 0 if they have none in common.
 func (r versionRange) agree(other versionRange) uint32 {
@@ -55,35 +52,20 @@ func (r versionRange) agree(other versionRange) uint32 {
 	return 0
 }
 
+// answer returns the version that a listener names to a dialler. A dialler that gets 0 words the refusal itself, but only
+// the later release knows the way to upgrade. So an earlier one gets its own version, and shows the refusal that comes with it.
+func (r versionRange) answer(dialler versionRange) uint32 {
+	if dialler.Newest < r.Oldest {
+		return dialler.Newest
+	}
+	return r.agree(dialler)
+}
+
 func incompatible(peer, self string) error {
 	return fault.New(fault.Unavailable, "the release on %s cannot run beside that on %s, which upgrades node by node "+
-		"only from 94bc2de8; from an earlier one, stop every node, install the new binary, and start them all",
+		"only from cb4f9845; from an earlier one, stop every node, install the new binary, and start them all",
 		peer, self).Because(fault.Incompatible)
 }
-
-// Version returns the version of the link for calls to a peer, once that is connected.
-// The peer may restart at any time, so a request that needs a version must still be safe without it.
-func (n *Network) Version(ctx context.Context, peer *topology.Node) (uint32, error) {
-	l := n.linkTo(peer, true)
-	defer n.release(l)
-	select {
-	case <-l.connected.Done():
-		return l.version, nil
-	case <-l.ctx.Done():
-		return 0, context.Cause(l.ctx)
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	}
-}
-
-// IsBefore reports whether the link for streams from a peer is connected, and has an earlier version than the given one.
-func (n *Network) IsBefore(peer *topology.Node, version uint32) bool {
-	l := n.linkTo(peer, false)
-	return l.connected.Err() != nil && l.version < version
-}
-
-// Version returns the version of the link that carries the stream.
-func (out *Outbound) Version() uint32 { return out.link.version }
 
 // A hello opens every connection.
 type hello struct {
@@ -166,9 +148,6 @@ func (l *link) dial(join bool) (_ net.Conn, err error) {
 	if err != nil {
 		_ = conn.Close()
 		return nil, err
-	}
-	if !join {
-		l.version = version
 	}
 	l.observeRoundTrip(time.Since(began))
 	return conn, nil
@@ -282,7 +261,7 @@ func (n *Network) Accept(conn net.Conn) {
 		return
 	}
 	l, refusal := n.admit(h)
-	_ = writeHello(conn, supported.agree(h.Versions), encodeError(refusal, "")) // a failure shows at the first read
+	_ = writeHello(conn, supported.answer(h.Versions), encodeError(refusal, "")) // a failure shows at the first read
 	if refusal != nil {
 		if !fault.Is(refusal, fault.MemoryBudget) { // writers ask again many times a second
 			n.cfg.Log.Warn("refused a link", "from", h.From, "error", refusal)
@@ -327,7 +306,7 @@ func (n *Network) admit(h hello) (*link, error) {
 		delete(n.accepted, h.Token)
 		delete(n.roots, h.Token)
 	})
-	l.version, l.called = supported.agree(h.Versions), h.Calls
+	l.called = h.Calls
 	if h.Calls && !isFavored && len(n.accepted) >= n.keptLinks() {
 		if err := l.rentAccepted(); err != nil {
 			return nil, err

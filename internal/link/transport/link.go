@@ -36,7 +36,6 @@ type link struct {
 	network *Network
 	peer    *topology.Node
 	token   string
-	version uint32            // as agreed; the dialling side knows it once connected
 	calls   bool              // it was dialled from here, for calls
 	called  bool              // it was dialled from there, for calls
 	memory  *flow.Reservation // nil unless this side rents it

@@ -48,7 +48,7 @@ const (
 	kindStatus // a count of work done, milliseconds for which writes count as late; the node waited for, or nothing
 	kindReply  // 1 if it failed, 1 if the callee is sending a large result; the reply or the error
 	kindRented
-	kindPacked  // sequence number, size of the records; those, as stream.Pack leaves them
+	kindPacked  // sequence number, size of the records; those, as stream.PackWithNames leaves them
 	kindNotes   // sequence number; Notes
 	kindGoodbye // its id is the highest of any call that was begun
 	kindReceipt

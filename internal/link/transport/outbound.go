@@ -52,11 +52,7 @@ func (out *Outbound) Send(frame *flow.Buffer, starved time.Duration) {
 	out.sendNotes()
 	h := header{kind: kindData, id: out.id, a: out.frames, b: uint32(min(starved.Microseconds(), math.MaxUint32))}
 	if size := len(frame.Bytes); out.packs && starved == 0 { // a packed frame has its size in the place of that
-		pack := stream.PackWithNames
-		if out.Version() < Version5 {
-			pack = stream.Pack
-		}
-		if frame.Bytes = pack(frame.Bytes); len(frame.Bytes) < size {
+		if frame.Bytes = stream.PackWithNames(frame.Bytes); len(frame.Bytes) < size {
 			h.kind, h.b = kindPacked, uint32(size)
 		}
 	}

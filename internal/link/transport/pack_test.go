@@ -23,10 +23,9 @@ func digests() (frame []byte) {
 func TestOnlyAPeerOnAnotherMachineGetsPackedFrames(t *testing.T) {
 	want := digests()
 	for _, c := range []struct {
-		host    string
-		version uint32
-		kind    kind
-	}{{"there", Version4, kindPacked}, {"here", Version4, kindData}} {
+		host string
+		kind kind
+	}{{"there", kindPacked}, {"here", kindData}} {
 		topo := small()
 		topo.Node("root-0").Address, topo.Node("storage-0-a").Address = c.host+":1", "here:2"
 		storage := newTestNetwork(t, topo, "storage-0-a")
@@ -40,7 +39,7 @@ func TestOnlyAPeerOnAnotherMachineGetsPackedFrames(t *testing.T) {
 		dialler, listener := net.Pipe()
 		defer dialler.Close()
 		go storage.Accept(listener)
-		greeting, _ := json.Marshal(hello{From: "root-0", Versions: versionRange{2, c.version}, To: storage.identify(storage.cfg.Self)})
+		greeting, _ := json.Marshal(hello{From: "root-0", Versions: supported, To: storage.identify(storage.cfg.Self)})
 		err := writeHello(dialler, 0, greeting)
 		if err == nil {
 			_, _, err = readHello(dialler)

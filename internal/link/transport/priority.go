@@ -15,11 +15,7 @@ import (
 func (n *Network) Foreground() *priority.Foreground { return &n.foreground }
 
 // foregroundMillis returns that time as an answer to a probe carries it.
-// Release 94bc2de8 would take any for news of late writes, and slow down to an eighth.
 func (l *link) foregroundMillis() uint32 {
-	if l.version < Version5 {
-		return 0
-	}
 	return uint32(l.network.foreground.Left().Milliseconds())
 }
 

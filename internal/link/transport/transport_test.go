@@ -128,7 +128,8 @@ func TestALinkUsesTheNewestVersionThatBothEndsSpeak(t *testing.T) {
 		supported:                newest,
 		{newest, newest + 1}:     newest, // the next release
 		{newest + 1, newest + 2}: 0,
-		{3, Version4}:            Version4, // 94bc2de8
+		{4, 5}:                   version5, // cb4f9845
+		{3, 4}:                   0,        // 94bc2de8 and cbf88cf3
 		{2, 3}:                   0,        // fd531f7c
 		{2, 2}:                   0,        // the two releases before it
 		{}:                       0,        // the first release sends no range
@@ -143,7 +144,11 @@ func TestALinkUsesTheNewestVersionThatBothEndsSpeak(t *testing.T) {
 		r := reader{in: dialler}
 		h, _ := r.header()
 		refusal, err := r.payload(h)
-		if err != nil || h.a != want || bytes.Contains(refusal, []byte("stop every node")) != (want == 0) {
+		named := want
+		if theirs.Newest < supported.Oldest { // which would otherwise name its own, outdated way to upgrade
+			named = theirs.Newest
+		}
+		if err != nil || h.a != named || bytes.Contains(refusal, []byte("stop every node")) != (want == 0) {
 			t.Errorf("%v: got version %d and %q, %v", theirs, h.a, refusal, err)
 		}
 	}
@@ -333,8 +338,5 @@ func TestAReasonAndTheVersionCrossALink(t *testing.T) {
 	})
 	if _, err := root.Call(t.Context(), storage.cfg.Self, "refuse", nil); fault.ReasonOf(err) != fault.Twin {
 		t.Errorf("got %#v", err)
-	}
-	if version, err := root.Version(t.Context(), storage.cfg.Self); version != supported.Newest {
-		t.Errorf("got version %d, %v", version, err)
 	}
 }

@@ -13,7 +13,7 @@ type LastSavedRequest struct {
 
 // A LastSavedReply has the last entry that a server, and those that it has asked, know to be saved.
 type LastSavedReply struct {
-	Remembered
+	Position
 	// Unheard names the mids and leaves that did not answer this server.
 	Unheard []string `json:",omitempty"`
 }

@@ -27,7 +27,7 @@ const (
 	// A replica makes this call to the roots, and to the mids and leaves that no root has heard from.
 	LastSaved = "shard.witness" // LastSavedRequest → LastSavedReply
 	// A root passes that question on to the mids and leaves.
-	Confirmed = "shard.confirmed" // nothing → by shard, what this server has Remembered
+	Confirmed = "shard.confirmed" // nothing → by shard, the last Position that this server was told is saved
 
 	// A query server makes this call to a leader in a new term, before it writes there, and now and then while it does not write.
 	HoldsSaved = "shard.holdssaved" // HoldsRequest → HoldsReply, or else fault.ShardUnavailable
@@ -59,29 +59,9 @@ type HoldsReply struct {
 	Modulus int `json:",omitzero"`
 }
 
-// Remembered names the last entry of a shard that some query servers were told is saved. Read it with Last.
-type Remembered struct {
-	Position
-	// Recalled is where servers of release 94bc2de8 put the entries that they know from before their start.
-	Recalled []Position `json:",omitempty"`
-}
-
-// Last returns the last entry that the shard's log must hold.
-func (r Remembered) Last() Position {
-	last := r.Position
-	for _, recalled := range r.Recalled {
-		if last.Less(recalled) {
-			last = recalled
-		}
-	}
-	return last
-}
-
 // A Receipt names an entry that is saved.
 type Receipt struct {
 	Position Position
-	// MustRecord is always set. A server of release 94bc2de8 records the entry before it confirms it only if it is told to.
-	MustRecord bool `json:"ThirdIsAway"`
 }
 
 // A Network carries calls between nodes. Calls may be lost, delayed or reordered.

@@ -321,9 +321,7 @@ const (
 	unknownBytes     = 4
 	refusalBytes     = 4 + 1 + 2 + 8
 	epochBytes       = 8
-	positionBytes    = 8 + 8 + 4
-	// mustRecord is the value of the last four bytes of a position. See Receipt.MustRecord.
-	mustRecord = 1
+	positionBytes    = 8 + 8 + 4 // the last four are unused
 	// longEdit is added to the outcome of a reply whose header is followed by the history of its edit.
 	longEdit = 128
 )
@@ -343,7 +341,7 @@ func (r WriteReply) Append(dst []byte) []byte {
 	} else {
 		dst = r.LastEdit.appendHistory(le.AppendUint32(dst, positionBytes/unknownBytes))
 		dst = le.AppendUint64(le.AppendUint64(dst, r.Position.Term), r.Position.Index)
-		dst = le.AppendUint32(dst, mustRecord)
+		dst = le.AppendUint32(dst, 0)
 	}
 	if r.Outcome == Withdrawn {
 		return withdrawal.Append(le.AppendUint64(dst, r.Epoch), r.Refused...)

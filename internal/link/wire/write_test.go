@@ -67,7 +67,7 @@ func FuzzWriteReply(f *testing.F) {
 		if reply.Position != (Position{}) { // the four bytes that follow it are not read
 			end := len(encoded) - len(reply.Refusals)*refusalBytes
 			encoded = bytes.Clone(encoded)
-			le.PutUint32(encoded[end-4:], mustRecord)
+			le.PutUint32(encoded[end-4:], 0)
 		}
 		if err == nil && !bytes.Equal(reply.Append(nil), encoded) {
 			t.Fatalf("%x reads as %+v, which is written differently", encoded, reply)

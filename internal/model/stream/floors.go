@@ -17,16 +17,9 @@ func (e Entry) Less(other Entry) bool {
 	return e.Term < other.Term || e.Term == other.Term && e.Index < other.Index
 }
 
-// A Floor is the last entry of a shard that a query server was told is saved.
-type Floor struct {
-	Entry
-	// Obsolete is never read. Servers of release 94bc2de8 may send it, and a request with an unknown field is refused.
-	Obsolete Entry `cbor:"3,keyasint,omitzero" json:"-"`
-}
-
 // Floors holds the last entries that a query server was told are saved, by the modulus and then the remainder that their
 // shard had at the time. Both halves of a split continue its log, so an entry from before binds both.
-type Floors map[int]map[int]Floor
+type Floors map[int]map[int]Entry
 
 // Raise notes an entry of the shard that had a residue, and reports whether that has raised its floor.
 func (f *Floors) Raise(r series.Residue, e Entry) bool {
@@ -37,9 +30,9 @@ func (f *Floors) Raise(r series.Residue, e Entry) bool {
 		*f = make(Floors)
 	}
 	if (*f)[r.Modulus] == nil {
-		(*f)[r.Modulus] = make(map[int]Floor)
+		(*f)[r.Modulus] = make(map[int]Entry)
 	}
-	(*f)[r.Modulus][r.Remainder] = Floor{Entry: e}
+	(*f)[r.Modulus][r.Remainder] = e
 	return true
 }
 
@@ -48,7 +41,7 @@ func (f Floors) All() iter.Seq2[series.Residue, Entry] {
 	return func(yield func(series.Residue, Entry) bool) {
 		for modulus, entries := range f {
 			for remainder, e := range entries {
-				if !yield(series.Residue{Remainder: remainder, Modulus: modulus}, e.Entry) {
+				if !yield(series.Residue{Remainder: remainder, Modulus: modulus}, e) {
 					return
 				}
 			}
@@ -67,7 +60,7 @@ func (f Floors) Clone() (clone Floors) {
 // Of returns the last entry that a shard must hold, or zero.
 func (f Floors) Of(shard int) (last Entry) {
 	for modulus, entries := range f {
-		if e := entries[shard%modulus].Entry; last.Less(e) {
+		if e := entries[shard%modulus]; last.Less(e) {
 			last = e
 		}
 	}
@@ -79,7 +72,7 @@ func (f Floors) For(p series.Placement, shards []int) (part Floors) {
 	for modulus, entries := range f {
 		for _, shard := range shards {
 			for remainder := shard % modulus; remainder < modulus; remainder += p.Residue(shard).Modulus {
-				part.Raise(series.Residue{Remainder: remainder, Modulus: modulus}, entries[remainder].Entry)
+				part.Raise(series.Residue{Remainder: remainder, Modulus: modulus}, entries[remainder])
 			}
 		}
 	}

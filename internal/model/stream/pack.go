@@ -39,7 +39,7 @@ func (h *head) span() int64 { return h.summary.MaxTime - h.summary.MinTime }
 // If it would be no smaller, it returns them untouched.
 func Pack(records []byte) []byte { return pack(records, false) }
 
-// PackWithNames is Pack for a reader that also knows packed names, which release 94bc2de8 does not.
+// PackWithNames is Pack for links between nodes. It also packs names, which the native format does not allow.
 func PackWithNames(records []byte) []byte { return pack(records, true) }
 
 func pack(records []byte, withNames bool) []byte {

@@ -83,7 +83,7 @@ type Request struct {
 	KnownEdit uint64 `cbor:"21,keyasint,omitzero"`
 
 	// BlocksAfter, if above 0, lets a replica that is asked for Digests send Blocks records once it has sent so many digests.
-	// Only a leaf sets it. It only advises, so the leaf leaves it out for a node of release 94bc2de8, which would refuse it.
+	// Only a leaf sets it.
 	BlocksAfter int `cbor:"90,keyasint,omitzero"`
 
 	// AllowUnconfirmed lets a leaf read a shard that has no quorum from one replica.

@@ -25,8 +25,7 @@ const (
 //
 //	["match:{region=\"north\"}", "matched:read", "matched:write"]
 //
-// That is for nodes of release 94bc2de8. They drop a field that they do not know, and would then serve the token
-// every series, and pass it on without its limit. A right that they do not know is kept, and allows nothing.
+// The map stores them in this form. Code that overlooks the limit finds no right that it knows, and so allows nothing.
 type Rights []Right
 
 const selectorPrefix, limitedPrefix = "match:", "matched:"

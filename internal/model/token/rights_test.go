@@ -12,8 +12,8 @@ func TestLimitedRightsAllowNothingWhereTheyAreUnknown(t *testing.T) {
 		if rights.Allow(right) != want {
 			t.Errorf("%s is allowed: %v", right, !want)
 		}
-		if slices.Contains(rights, right) { // which is how release 94bc2de8 looks for it
-			t.Errorf("an old node would allow %s", right)
+		if slices.Contains(rights, right) {
+			t.Errorf("code that overlooks the limit would allow %s", right)
 		}
 	}
 	scope, err := rights.Scope()

@@ -6,7 +6,7 @@ import (
 )
 
 // WorkerTier is the Tier of every worker, although workers have no place in the tree. A worker reads the storage nodes
-// itself, as a leaf does. Release 94bc2de8 knows no workers, and safely takes one that the map has added for a leaf.
+// itself, as a leaf does.
 const WorkerTier = 1
 
 // NewWorker returns a worker with the usual name for its number.

@@ -16,7 +16,7 @@ const (
 // A RecentOrder is what the map remembers of an operator's order, so that a late copy of an earlier order cannot undo it.
 // Orders about different subjects, such as two machines, cannot undo each other, and so may run side by side.
 //
-// A node of release 94bc2de8 drops these records when it changes the map, and keeps only LastOrder.
+// A map that an earlier release has stored may lack these records, and have only LastOrder.
 // Any order since an ID that has no record therefore counts as being about everything.
 type RecentOrder struct {
 	ID uint64

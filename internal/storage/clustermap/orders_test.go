@@ -20,7 +20,7 @@ func TestTheMapKnowsTheOrdersSinceAnIDOrSaysThatItDoesNot(t *testing.T) {
 	require(origin, 1, true)
 	require(1, 0, true)
 
-	m.RecentOrders = nil // as when a node of release 94bc2de8 changes the map
+	m.RecentOrders = nil // as in a map that release 94bc2de8 has stored
 	require(origin, 0, false)
 	require(1, 0, true)
 

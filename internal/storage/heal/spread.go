@@ -59,9 +59,6 @@ type Standing struct {
 	// HasCutOffLearner and Unreached are as in a Replica.
 	HasCutOffLearner bool   `json:",omitzero"`
 	Unreached        string `json:",omitzero"`
-	// GuardsCopy is set with Holds. Only a scheduler of release 94bc2de8 reads it, and would otherwise never move the node
-	// out of a seat in a shard that has yet to be split off.
-	GuardsCopy bool `json:",omitzero"`
 }
 
 // A Spreader is one node's part in that.
@@ -103,11 +100,11 @@ func (s Spreader) standing() Standing {
 	case s.Disk.lacksRoom.Load():
 		return Standing{IsEmpty: true}
 	case s.Replica == nil:
-		return Standing{Holds: new(s.Self.Seat()), GuardsCopy: true}
+		return Standing{Holds: new(s.Self.Seat())}
 	case s.Replica.IsFull():
 		return Standing{}
 	default:
-		return Standing{Holds: new(s.Self.Seat()), GuardsCopy: true, HasCutOffLearner: s.Replica.HasCutOffLearner(), Unreached: s.Replica.Unreached()}
+		return Standing{Holds: new(s.Self.Seat()), HasCutOffLearner: s.Replica.HasCutOffLearner(), Unreached: s.Replica.Unreached()}
 	}
 }
 

@@ -152,7 +152,7 @@ func (c *Client) appoint(ctx context.Context, t *topology.Topology, old *panel, 
 		c.Hear(clustermap.Row{}) // the change may yet take effect
 		return err
 	}
-	// A placer of release 94bc2de8 drops all appointments. No notary can then vouch for the replica, so it needs none.
+	// The map may have dropped the appointment within the same round. No notary can then vouch for the replica.
 	next := reply.Row.AppointmentOf(change.Node)
 	if next.ID != 0 && next.Process != c.process {
 		c.cfg.OnSuperseded()

@@ -17,7 +17,7 @@ import (
 // So in a large cluster with sites, each node asks one of the placers in its own site. That forwards whole batches to the
 // placer that leads, and answers from the map that comes back. See journal/a-crowd-at-the-map.md.
 
-// forwardCall takes a list of Request, and returns a forwardReply. Placers of release 94bc2de8 do not serve it.
+// forwardCall takes a list of Request, and returns a forwardReply.
 const forwardCall = "map.forward"
 
 // maxShardsUnforwarded is about where a placer of the usual memory can no longer keep a link to every replica.

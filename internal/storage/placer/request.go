@@ -14,7 +14,7 @@ type Request struct {
 	Report *clustermap.Report `json:",omitzero"`
 	Record *clustermap.Record `json:",omitzero"`
 	Cut    *clustermap.Cut    `json:",omitzero"`
-	// Appoints is about the asker's notaries. Placers of release 94bc2de8 ignore it.
+	// Appoints is about the asker's notaries.
 	Appoints *clustermap.Appointing `json:",omitzero"`
 	// Upgrades asks whether the shard may go on to version 5. It may as soon as the map exists.
 	Upgrades bool `json:",omitzero"`
@@ -43,9 +43,9 @@ type Reply struct {
 	Placers []string
 	// Former are the placers from which the map is still moving.
 	Former []string `json:",omitempty"`
-	// Round is the one that has served the request. Placers of release 94bc2de8 leave it out.
+	// Round is the one that has served the request.
 	Round register.Ballot `json:",omitzero"`
-	// MayUpgrade answers Upgrades. Only placers of release 94bc2de8 ever refuse, while a query server is silent.
+	// MayUpgrade repeats Upgrades, since any reply shows that the map exists.
 	MayUpgrade bool `json:",omitzero"`
 	// Layout is set if it is later than the asker's.
 	Layout *topology.Layout `json:",omitzero"`

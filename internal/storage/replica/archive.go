@@ -134,7 +134,7 @@ func (r *Replica) Attach(
 			err = attachmentFailure(saved)
 		}
 		if err != nil || !saved.isStale {
-			return counts, wire.Receipt{Position: wire.Position(saved.position), MustRecord: true}, err
+			return counts, wire.Receipt{Position: wire.Position(saved.position)}, err
 		}
 	}
 }

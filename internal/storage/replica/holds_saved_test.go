@@ -72,7 +72,7 @@ func TestAQuietServerReadsAShardThatHasForgottenItsLeaps(t *testing.T) {
 	long.Only(t)
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
 		s.restartAll(1)
-		confirmed := stream.Floors{1: {0: {Entry: stream.Entry(s.raftStatus(A).Commit)}}}
+		confirmed := stream.Floors{1: {0: stream.Entry(s.raftStatus(A).Commit)}}
 		s.restartAll(manyRestarts)
 		s.write("since", 200, A, B, C)
 		s.dropLeaps(A, B, C)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -30,8 +29,6 @@ func (p prober) start(via int) {
 		defer cancel()
 		reach := leadership.Unknown
 		switch reply, err := m.peers.Call(ctx, via, probeCall, request); {
-		case fault.ReasonOf(err) == fault.Unserved: // release 94bc2de8
-			reach = leadership.Unsupported
 		case err == nil && isFlagSet(reply):
 			reach = leadership.Reached
 		case err == nil:

@@ -221,7 +221,7 @@ func (r *runningTask) write(ctx context.Context, t task.Task, size taskSize, sou
 	if p.End() != nil && !whole {
 		return task.Outcome{}, p.End()
 	}
-	outcome := task.Outcome{State: p.State, BetweenSeries: p.BetweenSeries, Columns: p.Columns.Load(), Done: whole, Layout: t.Layout}
+	outcome := task.Outcome{State: p.State, BetweenSeries: p.BetweenSeries, Columns: p.Columns.Load(), Done: whole}
 	if upload.File.Rows() > 0 {
 		err = r.finish(ctx, upload, &outcome)
 	}

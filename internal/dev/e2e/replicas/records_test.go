@@ -96,14 +96,14 @@ func TestAServerThatCannotWriteItsRecordConfirmsNothingUntilItCan(t *testing.T) 
 	c.RequireHolds(0, early.With(late))
 }
 
-// Either side may be of the last release. A root of that release records a write at once only if the leader tells it to.
+// Either side may be of the last release.
 func TestAMixedClusterNoticesALossAfterItsRootsCrash(t *testing.T) {
 	t.Parallel()
 	const last = e2e.LastRelease
 	for name, upgraded := range map[string][]string{"a new root": {"root-0"}, "new replicas": replicas} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := e2e.UpRelease(t, last, "--shards", "1", "--leaves", "0", "--mids", "0")
+			c := e2e.UpRelease(t, last, "--shards", "1", "--leaves", "0", "--mids", "0", "--workers", "0")
 			start := func(nodes ...string) {
 				for _, node := range nodes {
 					if slices.Contains(upgraded, node) {

@@ -57,11 +57,11 @@ func TestSitesFailInTurnAndALostOneIsRebuilt(t *testing.T) {
 	f.first.RequireHolds(0, saved)
 }
 
-// Each node gets the new program and the new file in one restart, so nodes of a release without sites run beside it.
+// Each node gets the new program and the new file in one restart, so nodes of the last release, whose files have no sites, run beside it.
 func TestRacksThatHaveDriftedBecomeSitesByARollingRestart(t *testing.T) {
-	f := newFleet(t, e2e.Release(t, "94bc2de8"), 6, "--shards", "2", "--leaves", "0", "--mids", "0", "--roots", "3", "--spares", "0")
+	f := newFleet(t, e2e.Release(t, e2e.LastRelease), 6, "--shards", "2", "--leaves", "0", "--mids", "0", "--roots", "3", "--spares", "0", "--workers", "0")
 	sender := f.startSender()
-	f.add(loopback(20), "--rack", "1", "--nodes", "1")
+	f.add(loopback(20), "--rack", "1", "--nodes", "1", "--workers", "0")
 	drifted := topology.InSite("3", f.topology.StorageOn(loopback(2)))[0]
 	f.first.Sluice("drain", drifted.Name).Succeeded()
 

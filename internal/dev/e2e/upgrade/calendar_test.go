@@ -30,8 +30,7 @@ func TestDaysFollowTheCalendarThroughAnUpgrade(t *testing.T) {
 	}
 }
 
-// Whichever node is still of the last release, it refuses months and twa, and computes nothing in their place.
-func TestTheLastReleaseRefusesMonthsAndTimeWeightedMeans(t *testing.T) {
+func TestMonthsAndTimeWeightedMeansAreRightInAnyMixOfReleases(t *testing.T) {
 	t.Parallel()
 	c := e2e.UpRelease(t, e2e.LastRelease,
 		"--synthetic-series", "4", "--shards", "2", "--leaves", "1", "--mids", "1", "--storage-memory", "64MiB")
@@ -45,9 +44,8 @@ func TestTheLastReleaseRefusesMonthsAndTimeWeightedMeans(t *testing.T) {
 		for _, job := range jobs {
 			job = append(job, "--match", "*")
 			want := strings.TrimSpace(e2e.Run(t, append([]string{"reference", "--synthetic-series", "4"}, job...)...).Succeeded().Stdout)
-			got := c.Sluice("export", append(job, "--format", "none", "--retry-for", "1s")...)
-			if isRefused := got.Status == 1 && strings.Contains(got.LastLine(), `"error"`); got.LastLine() != want && (!isRefused || next == "") {
-				t.Errorf("before the restart of %q, %v gives %s, want %s", next, job, got.LastLine(), want)
+			if got := c.Sluice("export", append(job, "--format", "none")...).Succeeded().LastLine(); got != want {
+				t.Errorf("before the restart of %q, %v gives %s, want %s", next, job, got, want)
 			}
 		}
 		if next != "" {
@@ -57,7 +55,7 @@ func TestTheLastReleaseRefusesMonthsAndTimeWeightedMeans(t *testing.T) {
 }
 
 // A day beside its month would count twice, and the first day would replace the month.
-func TestTheLastReleaseAddsNoDayToATableOfMonths(t *testing.T) {
+func TestAReleaseWithoutMonthsAddsNoDayToATableOfMonths(t *testing.T) {
 	t.Parallel()
 	c, dir := e2e.Up(t, "--synthetic-series", "2", "--shards", "1", "--leaves", "0", "--mids", "0"), t.TempDir()
 	table := filepath.Join(dir, "table")

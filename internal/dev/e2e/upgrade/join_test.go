@@ -9,7 +9,6 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 )
 
-// Nodes of the last release refuse a join's table. The root must then join by itself, and nobody may take them for nodes that fail.
 func TestAJoinGivesTheSameAnswerInAnyMixOfReleases(t *testing.T) {
 	t.Parallel()
 	c := e2e.UpRelease(t, e2e.LastRelease, "--shards", "2", "--leaves", "2", "--mids", "1", "--synthetic-series", "20000")

@@ -112,32 +112,14 @@ func ofEveryShard(letter string) (names []string) {
 	return names
 }
 
-// An old node cannot answer a round. That must make queries read its shards, and never leave them out.
 func TestPruningBesideNodesOfTheLastRelease(t *testing.T) {
 	t.Parallel()
-	c := &wideCluster{e2e.UpRelease(t, e2e.LastRelease, wideShape...), t, e2e.Samples{}}
-	old, current := e2e.Release(t, e2e.LastRelease), e2e.Program(t)
-	for i, step := range []struct {
-		program string
-		nodes   []string
-		prunes  bool
-	}{
-		{current, []string{"root-0"}, false},
-		{current, []string{"mid-0"}, false},
-		{current, []string{"mid-1", "leaf-0"}, false},
-		{current, ofEveryShard("a"), false},
-		{current, ofEveryShard("b"), true},
-		{old, []string{"mid-0"}, true}, // for which the other one stands in
-		{old, ofEveryShard("a"), false},
-	} {
-		t.Logf("step %d restarts %v", i, step.nodes)
-		c.move(step.program, step.nodes...)
+	c := &wideCluster{e2e.UpRelease(t, e2e.LastRelease, append(slices.Clone(wideShape), "--workers", "0")...), t, e2e.Samples{}}
+	for i, nodes := range [][]string{{"root-0"}, {"mid-0", "leaf-0"}, ofEveryShard("a"), ofEveryShard("b")} {
+		t.Logf("step %d upgrades %v", i, nodes)
+		c.move(e2e.Program(t), nodes...)
 		c.addSeries(i, 10+i, 20+i, wideShards-1-i)
-		if step.prunes {
-			c.awaitPruning()
-		} else if read := c.findAll(); read != wideShards {
-			t.Fatalf("a query reads %.1f shards, although no two replicas of a shard can be asked", read)
-		}
+		c.awaitPruning()
 	}
 	c.RequireAlive()
 }

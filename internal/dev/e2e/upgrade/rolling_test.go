@@ -25,49 +25,19 @@ type fleet struct {
 	history  e2e.Samples
 }
 
-// newFleet starts a fleet that a release has made, and saves some history in it. It has no traffic yet.
-func newFleet(t *testing.T, madeBy string) *fleet {
-	t.Parallel()
-	c := e2e.UpRelease(t, madeBy,
-		"--shards", "2", "--leaves", "2", "--mids", "2", "--roots", "2", "--storage-memory", "128MiB")
-	f := &fleet{Cluster: c, t: t, old: e2e.Release(t, e2e.LastRelease), new: e2e.Program(t), history: batches(2)}
-	f.Save(f.history)
-	return f
-}
-
 // upOld starts a fleet that the last release has made, and that runs it. An override has given up the nodes named.
 func upOld(t *testing.T, givenUp ...string) *fleet {
-	f := newFleet(t, e2e.LastRelease)
+	t.Parallel()
+	c := e2e.UpRelease(t, e2e.LastRelease,
+		"--shards", "2", "--leaves", "2", "--mids", "2", "--roots", "2", "--workers", "1", "--storage-memory", "128MiB")
+	f := &fleet{Cluster: c, t: t, old: e2e.Release(t, e2e.LastRelease), new: e2e.Program(t), history: batches(2)}
+	f.Save(f.history)
 	if len(givenUp) > 0 {
 		f.giveUp(givenUp)
 	}
-	f.startTraffic(len(givenUp) > 0)
-	return f
-}
-
-// upAtVersion4 starts a fleet that runs the last release on the disks of fd531f7c. One leaf stays stopped,
-// for which that release keeps every shard at version 4.
-func upAtVersion4(t *testing.T, stoppedLeaf string) *fleet {
-	f := newFleet(t, "fd531f7c")
-	f.Stop(stoppedLeaf)
-	running := slices.DeleteFunc(slices.Concat(servers, storage), func(name string) bool { return name == stoppedLeaf })
-	for _, name := range running {
-		f.Stop(name)
-		e2e.Finish(t, exec.Command(f.old, "start", "--dir", f.Dir, name)).Succeeded()
-		f.AwaitReady(name)
-	}
-	f.startTraffic(false)
-	for _, name := range storage {
-		if version := f.Metric(name, "sluice_replica_version"); version != 4 {
-			t.Fatalf("%s is at version %v", name, version)
-		}
-	}
-	return f
-}
-
-func (f *fleet) startTraffic(hasHadLoss bool) {
-	f.traffic = startTraffic(f.t, f.URL, [2]string{f.old, f.new}, hasHadLoss)
+	f.traffic = startTraffic(t, f.URL, [2]string{f.old, f.new}, len(givenUp) > 0)
 	f.traffic.awaitRounds()
+	return f
 }
 
 // giveUp cuts the power, overrides the wait for some nodes, and then lets them return.
@@ -197,7 +167,7 @@ func (f *fleet) finish() {
 
 var (
 	storage = []string{replicaA, "storage-1-b", replicaB, "storage-1-c", replicaC, "storage-1-a"}
-	servers = []string{"leaf-0", "leaf-1", "mid-0", "mid-1", "root-0", "root-1"}
+	servers = []string{"worker-0", "leaf-0", "leaf-1", "mid-0", "mid-1", "root-0", "root-1"}
 )
 
 // requireWithdrawal withdraws an attempt through one server, and requires that the other then refuses it.
@@ -243,7 +213,7 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 		f.requireExactDeletion("root-0")
 		f.move(f.new, "root-1")
 		f.requireWithdrawal("root-1", "root-0") // from now on the shards refuse writes that list no attempts
-		f.move(f.new, servers[:5]...)
+		f.move(f.new, servers[:len(servers)-1]...)
 		f.requireWithdrawal("root-0", "root-1")
 		f.finish()
 	})
@@ -297,24 +267,4 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 		f.move(f.new, replicaA)
 		f.finish()
 	})
-}
-
-// The shards go to version 5 once the first placer is upgraded, while their replicas run either release.
-func TestRollingUpgradeOfShardsThatTheLastReleaseKeptAtVersion4(t *testing.T) {
-	t.Parallel()
-	const stoppedLeaf = "leaf-1"
-	running := slices.DeleteFunc(slices.Clone(servers), func(name string) bool { return name == stoppedLeaf })
-	firstPlacerLast := slices.Concat(storage[1:], storage[:1])
-	for name, order := range map[string][]string{
-		"query servers first": slices.Concat(running, firstPlacerLast), "storage first": slices.Concat(storage, running),
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := upAtVersion4(t, stoppedLeaf)
-			f.move(f.new, order...)
-			awaitVersion5(t, f.Cluster, storage...)
-			f.traffic.awaitRounds()
-			f.Start(stoppedLeaf)
-			f.finish()
-		})
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http/httptest"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -12,12 +11,11 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/sink"
 )
 
-// The manual adds workers once every node is upgraded. Nodes of the last release must survive them all the same.
 func TestAClusterOfTheLastReleaseGetsWorkersNodeByNode(t *testing.T) {
 	t.Parallel()
 	store := httptest.NewServer(sink.New())
 	defer store.Close()
-	c := e2e.UpRelease(t, e2e.LastRelease, "--shards", "2", "--leaves", "2", "--mids", "0", "--roots", "2",
+	c := e2e.UpRelease(t, e2e.LastRelease, "--shards", "2", "--leaves", "2", "--mids", "0", "--roots", "2", "--workers", "0",
 		"--synthetic-series", "5000", "--export-to", store.URL+"/"+sink.Bucket+"/")
 	job := []string{"--match", `{source="synthetic"}`, "--day", "2026-01-05"}
 	want := strings.TrimSpace(e2e.Run(t, append([]string{"reference", "--synthetic-series", "5000"}, job...)...).Succeeded().Stdout)
@@ -29,12 +27,6 @@ func TestAClusterOfTheLastReleaseGetsWorkersNodeByNode(t *testing.T) {
 		if got := e2e.Finish(t, cmd).Succeeded().LastLine(); got != want {
 			t.Errorf("%s: the export ends with %s, want %s", name, got, want)
 		}
-	}
-
-	// An old server refuses the default workers, so the machine gets none.
-	added := e2e.Run(t, "machine", "add", "127.0.0.9", "--nodes", "1", "--server", c.URL, "--out", filepath.Join(t.TempDir(), "new"))
-	if said := added.Succeeded().Stdout; strings.Contains(said, "worker") {
-		t.Errorf("the command says %s", said)
 	}
 
 	for _, name := range []string{"root-0", "leaf-0", "storage-0-a", "storage-1-b"} {

@@ -41,8 +41,6 @@ const (
 	Reached
 	// Missed means that its greeting was not answered.
 	Missed
-	// Unsupported means that its release takes no probes.
-	Unsupported
 )
 
 // A probe holds what a leader knows of one follower's calls to the other follower.
@@ -83,7 +81,7 @@ func (m *Machine) Probed(now time.Time, via int, reach Reach) {
 		p.reachedSince = cmp.Or(p.reachedSince, now)
 	case Missed:
 		p.reachedSince, m.cuts.lastCut = time.Time{}, now
-	case Unknown, Unsupported:
+	case Unknown:
 	}
 }
 
@@ -140,7 +138,7 @@ func (m *Machine) couldLead(peer int) bool {
 func (m *Machine) isBeyondReach(peer int) bool {
 	third := raft.Third(m.Self, peer)
 	p := &m.cuts.probes[third]
-	return !m.couldLead(third) || p.reach == Unsupported || p.reach == Missed && !p.asked.Before(m.peer(peer).FailingSince)
+	return !m.couldLead(third) || p.reach == Missed && !p.asked.Before(m.peer(peer).FailingSince)
 }
 
 // isCutFromAPeer reports whether a whole call to a peer has failed while the third replica kept reaching that peer.

@@ -81,7 +81,7 @@
 //	reaches it, but is benched, is being moved, or lacks the  waits, and fences nobody.
 //	archive
 //	could not lead, since it is full, damaged, failing or     fences the peer.
-//	stopping; or runs release 94bc2de8
+//	stopping
 //
 // The new leader probes the same link every 2 s, and gives the lead back to the preferred replica only once no probe
 // has failed for a minute. So a link that flaps moves the lead once.

@@ -20,7 +20,7 @@ import (
 //	sites C A B                 the order in which the replicas' sites should lead
 //	leader B                    an election's outcome; "-" is none
 //	set B sync=80ms unfit=true  a replica's sync, apply and link times, or whether it is unfit, stuck, ahead, benched,
-//	                            damaged, unmended, archiveless, away, recovering, leaving, fenced, old or complains, or whom it finds absent
+//	                            damaged, unmended, archiveless, away, recovering, leaving, fenced or complains, or whom it finds absent
 //	cut A C                     calls between two replicas fail from now on, each after 2 s; "mend A C" ends that
 //	write 10s                   a round every 100 ms, as far as they fit; it ends early if A hands over
 //	wait 10s                    only time passes; it ends early if A hands over or campaigns
@@ -56,9 +56,8 @@ type script struct {
 	times     [raft.Size]map[string]time.Duration
 	applied   uint64
 	stuck     bool
-	// cut holds the links that are, isOld marks the replicas that take no probes, and probeEnds is when a probe times out.
+	// cut holds the links that are, and probeEnds is when a probe times out.
 	cut        [raft.Size][raft.Size]bool
-	isOld      [raft.Size]bool
 	probeEnds  [raft.Size]time.Time
 	now, began time.Time
 	latest     Actions
@@ -172,8 +171,6 @@ func (s *script) set(replica int, name, value string) {
 		p.Absent = replicaOf(value)
 	case "recovering":
 		p.Role = map[bool]raft.Role{true: raft.Recovering, false: raft.Follower}[on]
-	case "old":
-		s.isOld[replica] = on
 	case "leaving":
 		p.Leaving = on
 	default:
@@ -275,8 +272,6 @@ func (s *script) callOverCuts() {
 func (s *script) probe(via int) {
 	target := raft.Third(0, via)
 	switch p := &s.shard.Peers[target]; {
-	case s.isOld[via]:
-		s.machine.Probed(s.now, via, Unsupported)
 	case s.cut[via][target]:
 		s.probeEnds[via] = s.now.Add(ProbeTimeout)
 		return
