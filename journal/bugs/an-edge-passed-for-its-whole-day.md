@@ -10,4 +10,6 @@
 
 **Fix.** An edge has a form of its own, and the field is gone. Every release keeps a form that it does not know, and reads no such excerpt. All edges that cb4f9845 stored are dropped and made again, also those that still have the field, since one may have been cut from a spoilt one.
 
-**Test.** `TestAnEdgeThatWasStoredAsAFullCopyIsMadeAgain` in `internal/storage/store`, and its mutant. `TestAnEdgeOfTheSeventhReleaseDoesNotPassForItsDay` in `internal/dev/e2e/upgrade` has the real cb4f9845 store the edge.
+**Our first fix made the same mistake.** It dropped the field at its first commit, and the old edge only later. A second tester went back to cb4f9845 in between, and got the same short night. An old edge now leaves the manifest in that first commit.
+
+**Test.** `TestAnEdgeThatWasStoredAsAFullCopyIsMadeAgain` in `internal/storage/store`, and its mutants. `TestAnEdgeOfTheSeventhReleaseDoesNotPassForItsDay` in `internal/dev/e2e/upgrade` has the real cb4f9845 store the edge.

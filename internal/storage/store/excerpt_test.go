@@ -239,13 +239,14 @@ func TestAnEdgeThatWasStoredAsAFullCopyIsMadeAgain(t *testing.T) {
 			return version.Where(n.versions.Current().Excerpts, func(e *version.Excerpt) bool { return e.Form == version.Edge })
 		}
 		stored := edges()
-		check(n, n.versions.Commit(nil, nil, func(*version.Contents) {
-			for _, e := range stored {
-				e.Form = version.FullCopy
-			}
-		}))
-		got, _ := n.read(dayBefore, "*")
-		check(n, compare(got, want))
+		for _, e := range stored {
+			e.Form = version.FullCopy
+		}
+		check(n, compare(must(drain(n.Scan(stream.Scan{Request: dayBefore}, filterFor("*")))), want))
+		check(n, n.versions.Commit(nil, nil, func(*version.Contents) {}))
+		if slices.ContainsFunc(n.versions.Current().Excerpts, func(e *version.Excerpt) bool { return slices.Contains(stored, e) }) {
+			n.Error("a new manifest has such an edge")
+		}
 		n.learn(dailyJob("*", oslo, 1))
 		if len(stored) == 0 || len(edges()) != len(stored) {
 			n.Errorf("of %d edges, %d were made again", len(stored), len(edges()))

@@ -33,7 +33,7 @@ func LoadSubjects(jobs func() []daily.Job, log *slog.Logger) (subjects []*versio
 		subjects[i].Jobs = append(subjects[i].Jobs, version.ZonedJob{Job: job, Location: zone})
 	}
 	for _, s := range slices.Clone(subjects) { // these have the last claim to a file's room
-		subjects = append(subjects, &version.Subject{Name: s.Name + " edge", Filter: s.Filter, Jobs: s.Jobs, EdgeOf: s})
+		subjects = append(subjects, &version.Subject{Name: s.Name + version.EdgeSuffix, Filter: s.Filter, Jobs: s.Jobs, EdgeOf: s})
 	}
 	return subjects
 }

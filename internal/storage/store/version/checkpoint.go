@@ -311,7 +311,7 @@ func (s *Set) replaceCheckpoint(
 	c := old.Contents
 	c.Tables, c.Segments, c.Tombstones = slices.Clone(c.Tables), slices.Clone(c.Segments), slices.Clone(c.Tombstones)
 	change(&c)
-	c.Excerpts = Where(c.Excerpts, c.HasOriginOf)
+	c.Excerpts = Where(c.Excerpts, func(e *Excerpt) bool { return c.HasOriginOf(e) && !e.isMislabelled() })
 	c.settleMends()
 	s.retireTombstones(&c)
 	if err := c.compileTombstones(s.Budget); err != nil {

@@ -85,12 +85,19 @@ func (e *Excerpt) isDamaged() bool {
 	return slices.ContainsFunc(e.Files(), func(f File) bool { return f.Damaged.Load() })
 }
 
+// EdgeSuffix ends the name of a subject that has only edges.
+const EdgeSuffix = " edge"
+
+// isMislabelled reports whether e is an edge that the seventh release stored as a full copy, with its start in a field
+// that other releases drop. It serves no scan, and no new manifest has it, so that release finds none without its start.
+func (e *Excerpt) isMislabelled() bool {
+	return e.Form == FullCopy && strings.HasSuffix(e.Subject, EdgeSuffix)
+}
+
 // ExcerptOf returns a file's sound excerpt for a subject, or nil.
 func (c *Contents) ExcerptOf(origin int64, s *Subject) *Excerpt {
 	for _, e := range c.Excerpts {
-		// The seventh release stored edges as full copies, and what they lack is not recorded reliably.
-		isMislabelled := s.EdgeOf != nil && e.Form == FullCopy
-		if e.Origin == origin && e.Subject == s.Name && !e.isDamaged() && !isMislabelled {
+		if e.Origin == origin && e.Subject == s.Name && !e.isDamaged() && !e.isMislabelled() {
 			return e
 		}
 	}
