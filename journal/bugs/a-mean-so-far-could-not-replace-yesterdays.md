@@ -8,6 +8,6 @@
 
 **Cause.** [The range of a time-weighted mean now ends at the present,](a-mean-so-far-counted-the-future.md) and the guard compared those few hours with the whole day before.
 
-**Fix.** Such a mean may replace one that ended before it begins.
+**Fix.** A mean that ends at the present may replace one that ended before it begins. The first fix forgot to ask for the present, and a tester replaced a month by one past day.
 
-**Test.** `TestAMeanSoFarReplacesThatOfTheDayBefore` in `internal/transfer/export`.
+**Test.** `TestOnlyAMeanSoFarReplacesThatOfTheDayBefore` in `internal/transfer/export`.

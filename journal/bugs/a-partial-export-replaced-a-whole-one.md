@@ -8,6 +8,6 @@
 
 **Cause.** The check ran only for jobs with `--if-changed`.
 
-**Fix.** It runs for every export, and `--overwrite` passes it.
+**Fix.** It runs for every export, and `--overwrite` passes it. A second tester showed that a partial export still replaced a less partial one, so the check now goes by each shard. Another day's export is still replaced, since that is what a job with one path asks for.
 
-**Test.** `TestAPartialExportReplacesAWholeOneOnlyIfAsked` in `internal/transfer/export`.
+**Test.** `TestAnExportThatLacksMoreShardsReplacesAnotherOnlyIfAsked` in `internal/transfer/export`.

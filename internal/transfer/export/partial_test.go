@@ -84,16 +84,19 @@ func TestFetchingTheGapsGivesEachSampleOnce(t *testing.T) {
 	}
 }
 
-func TestAPartialExportReplacesAWholeOneOnlyIfAsked(t *testing.T) {
+func TestAnExportThatLacksMoreShardsReplacesAnotherOnlyIfAsked(t *testing.T) {
 	data := apitest.Generate(30, 100)
 	job := newJob(t, apitest.Serve(t, apitest.Options{Data: data}), "out.native")
 	job.Query.AllowPartial = true
 	mustRun(t, job)
-	job.Client = newJob(t, apitest.Serve(t, apitest.Options{Data: data, Gaps: map[int]series.Cursor{3: {}}}), "").Client
-	for _, job.Overwrite = range []bool{false, true} {
-		_, refusal := Run(t.Context(), job)
-		if trailer, err := verify(t, job.Out); err != nil || trailer.Partial() != job.Overwrite || (refusal == nil) != job.Overwrite {
-			t.Errorf("with Overwrite=%v, the run ends with %v, and leaves %s, %v", job.Overwrite, refusal, trailer.Line(), err)
+	for _, gaps := range []map[int]series.Cursor{{3: {}}, {3: {}, 7: {}}} {
+		job.Client = newJob(t, apitest.Serve(t, apitest.Options{Data: data, Gaps: gaps}), "").Client
+		for _, job.Overwrite = range []bool{false, true} {
+			_, refusal := Run(t.Context(), job)
+			trailer, err := verify(t, job.Out)
+			if isReplaced := len(trailer.Missing) == len(gaps); err != nil || isReplaced != job.Overwrite || (refusal == nil) != job.Overwrite {
+				t.Errorf("with Overwrite=%v, the run ends with %v, and leaves %s, %v", job.Overwrite, refusal, trailer.Line(), err)
+			}
 		}
 	}
 }

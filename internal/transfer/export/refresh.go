@@ -216,16 +216,19 @@ func (r *exportRun) replaced() *files.Manifest {
 	return nil
 }
 
-// reviewRefresh keeps a whole export from being replaced, unasked, by a partial one, or by one that a loss or retention has changed.
+// reviewRefresh keeps an export from being replaced, unasked, by one that lacks more shards, or by one that a loss or retention has changed.
 func (r *exportRun) reviewRefresh(after result.Lineage) error {
 	m := r.replaced()
 	if m == nil {
 		return nil
 	}
 	now := r.checkpoint.trailer()
+	lost := slices.IndexFunc(now.Missing, func(gap result.MissingShard) bool {
+		return !slices.ContainsFunc(m.Trailer.Missing, func(was result.MissingShard) bool { return was.Shard == gap.Shard })
+	})
 	switch {
-	case len(now.Missing) > 0 && !m.Trailer.Partial() && !r.Overwrite:
-		return reject("%s is whole, and the new export lacks shard %d; --overwrite replaces it all the same", r.Out, now.Missing[0].Shard)
+	case lost >= 0 && !r.Overwrite:
+		return reject("%s has shard %d whole, and the new export lacks it; --overwrite replaces it all the same", r.Out, now.Missing[lost].Shard)
 	case now.Totals == m.Trailer.Totals:
 		return nil
 	case !r.IfChanged:

@@ -92,7 +92,7 @@ func (r *exportRun) checkReplaces(replaced earlier) error {
 	case replaced.holdsData && zonesDiffer(was.DateZone, r.DateZone, was.Query, r.checkpoint.Spec.Query):
 		other = fmt.Sprintf("days in another time zone, %.64s", was.DateZone)
 	case replaced.holdsData:
-		other = cmp.Or(otherQuery(was.Query, r.checkpoint.Spec.Query), r.otherPart(was), longerRange(was, r.checkpoint.Spec.Query))
+		other = cmp.Or(otherQuery(was.Query, r.checkpoint.Spec.Query), r.otherPart(was), longerRange(was, r.checkpoint.Spec.Query, r.checkpoint.Began))
 	}
 	if other == "" {
 		return nil
@@ -148,13 +148,14 @@ func (r *exportRun) otherPart(was *files.Manifest) string {
 
 // longerRange says that was covers clearly more time than now. A job's days and months differ by less.
 // Only the time from 1970 until was finished counts, so that a range from the beginning until now may replace all time.
-func longerRange(was *files.Manifest, now files.Query) string {
+func longerRange(was *files.Manifest, now files.Query, began time.Time) string {
 	from, to := max(was.Query.Start, 0), min(was.Query.End, cmp.Or(was.Finished, time.Now()).UnixMilli())
 	if length := max(now.End-max(now.Start, 0), 0); length >= (to-from)/4*3 {
 		return ""
 	}
 	// A time-weighted mean ends at the present, so the range of a job's next day or month begins short.
-	if stream.Agg(now.Agg) == stream.TimeWeighted && now.Start > was.Query.End {
+	isSoFar := stream.Agg(now.Agg) == stream.TimeWeighted && now.End >= began.Add(-time.Minute).UnixMilli()
+	if isSoFar && now.Start > was.Query.End {
 		return ""
 	}
 	return fmt.Sprintf("a longer range of time, %s to %s", result.FormatTime(from), result.FormatTime(to))

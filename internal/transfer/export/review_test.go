@@ -100,15 +100,22 @@ func TestAPartDoesNotReplaceOtherSeriesOfItsJob(t *testing.T) {
 	})
 }
 
-func TestAMeanSoFarReplacesThatOfTheDayBefore(t *testing.T) {
+func TestOnlyAMeanSoFarReplacesThatOfTheDayBefore(t *testing.T) {
 	const hour = 3600_000
-	for agg, isReplaced := range map[string]bool{"twa": true, "avg": false} {
-		yesterday := &files.Manifest{Query: files.Query{Start: 24 * hour, End: 48*hour - 1, Agg: agg}}
-		if refusal := longerRange(yesterday, files.Query{Start: 48 * hour, End: 51 * hour, Agg: agg}); (refusal == "") != isReplaced {
-			t.Errorf("three hours of %s meet %q", agg, refusal)
-		}
-		if longerRange(yesterday, files.Query{Start: 24 * hour, End: 27 * hour, Agg: agg}) == "" {
-			t.Errorf("three hours of %s replace their whole day", agg)
+	for _, c := range []struct {
+		agg            string
+		start, present int64
+		replaces       bool
+	}{
+		{"twa", 48 * hour, 51 * hour, true},
+		{"avg", 48 * hour, 51 * hour, false},
+		{"twa", 48 * hour, 60 * hour, false}, // the range has ended by itself
+		{"twa", 24 * hour, 27 * hour, false}, // it is a part of the same day
+	} {
+		was := &files.Manifest{Query: files.Query{Start: 24 * hour, End: 48*hour - 1, Agg: c.agg}}
+		threeHours := files.Query{Start: c.start, End: c.start + 3*hour, Agg: c.agg}
+		if refusal := longerRange(was, threeHours, time.UnixMilli(c.present)); (refusal == "") != c.replaces {
+			t.Errorf("%+v meets %q", c, refusal)
 		}
 	}
 }
