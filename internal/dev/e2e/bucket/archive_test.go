@@ -360,7 +360,7 @@ func TestACopyWithoutAHoldFailsExplicitlyAndLosesOnlyWhatHasChanged(t *testing.T
 
 	copied.Up("--wait", "0s")
 	e2e.Eventually(t, func() error {
-		if said := copied.Sluice("status").Stdout; !strings.Contains(said, `of {__name__="m1"}`) || !strings.Contains(said, ".day is missing") {
+		if said := copied.Sluice("status").Stdout; !strings.Contains(said, `no peer can supply {__name__="m1"}`) || !strings.Contains(said, ".day is missing") {
 			return fmt.Errorf("the status names no loss:\n%s", said)
 		}
 		return nil

@@ -13,7 +13,7 @@ type splitter struct {
 // next returns the next line without its newline. A string in it may hold newlines.
 func (s *splitter) next() (line []byte, ok bool) {
 	// Programs on Windows begin a file with a byte order mark, and files get joined.
-	if s.rest = bytes.TrimPrefix(s.rest, []byte("\uFEFF")); len(s.rest) == 0 {
+	if s.rest = bytes.TrimLeft(s.rest, "\uFEFF"); len(s.rest) == 0 {
 		return nil, false
 	}
 	s.number = s.passed + 1
