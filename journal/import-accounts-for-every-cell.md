@@ -42,12 +42,14 @@ With the eleven mended, its first 800 sheets found two more faults. A printed `-
 
 ## The cost
 
-A dry run of 5 million rows with `--tz` (1,000 meters, two columns, a tenth of the cells empty), five times in turn on a shared machine:
+A dry run of 5 million rows with `--tz` (1,000 meters, two columns, a tenth of the cells empty), seven times in turn on a shared machine:
 
 | | Median | Range | Median user CPU |
 |---|---|---|---|
-| Before | 4.68 s | 3.45 to 5.15 s | 9.33 s |
-| After | 4.72 s | 3.59 to 6.13 s | 9.86 s |
+| cb4f9845 | 4.57 s | 2.85 to 5.30 s | 9.06 s |
+| With the checks | 4.89 s | 3.17 to 5.67 s | 8.85 s |
+
+The first version cost 6 to 10% more CPU, and in one series of three runs 25% more time. It had added a flag to each sample, which took that from 32 bytes to 40. Two flags now share a byte.
 
 A file whose first dates are ambiguous is read ahead until one settles their order. Each such row used to get a question of its own, which was never shown. With only the first, 1.3 million rows that begin with twelve ambiguous days take 3.2 s, against 43.7 s before and 1.4 s with `--date-order` (one run each).
 

@@ -74,7 +74,7 @@ func (r *resolver) add(key series.Key, samples []mapping.Sample) error {
 				return err
 			}
 		}
-		if s.Repeated || len(r.hour.samples) > 0 {
+		if s.Kind == mapping.Repeated || len(r.hour.samples) > 0 {
 			r.hour.add(s, &r.Mapping)
 		} else if err := r.keep(s); err != nil {
 			return err
@@ -87,7 +87,7 @@ func (r *resolver) keep(s mapping.Sample) error {
 	if r.out.Len() > 0 && !sameFile(s.Line, r.last.Line) {
 		r.hour.before[fileOf(r.last.Line)], r.hour.before[fileOf(s.Line)] = r.last, s
 	}
-	if s.Local {
+	if s.IsLocal() {
 		if err := r.spellBack(s); err != nil {
 			return err
 		}
@@ -114,7 +114,7 @@ func (r *resolver) keep(s mapping.Sample) error {
 
 // keepOne is for a sample with the time of the last one.
 func (r *resolver) keepOne(s mapping.Sample) error {
-	if s.Local && r.last.Local && sameFile(s.Line, r.last.Line) && !r.Mapping.PicksDuplicates() {
+	if s.IsLocal() && r.last.IsLocal() && sameFile(s.Line, r.last.Line) && !r.Mapping.PicksDuplicates() {
 		if err := r.checkCollision(r.last, s); err != nil {
 			return err
 		}
@@ -160,7 +160,7 @@ func (r *resolver) clash(a, b mapping.Sample) error {
 	if r.Mapping.Zone == nil && mayBeRepeated(when) {
 		q.Hint = "If these are local times and the clocks went back, name the zone as in --tz Europe/Oslo."
 	}
-	if b.Local && r.clock.endsRepeatedHour(b.Time) && !r.Mapping.IntervalEnd {
+	if b.IsLocal() && r.clock.endsRepeatedHour(b.Time) && !r.Mapping.IntervalEnd {
 		q.Choices = []mapping.Choice{intervalEnd}
 	}
 	q.Choices = slices.Concat(q.Choices, r.tables.asLabels, []mapping.Choice{

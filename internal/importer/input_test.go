@@ -227,7 +227,7 @@ func TestSpoolSortsAcrossRuns(t *testing.T) {
 	for line := range int64(20_000) {
 		key := fmt.Sprint(random.IntN(1 + random.IntN(30)))
 		sample := mapping.Sample{
-			Time: random.Int64N(3000) - 1000, Value: random.NormFloat64(), Line: line, Repeated: line%7 == 0, Absent: line%5 == 0,
+			Time: random.Int64N(3000) - 1000, Value: random.NormFloat64(), Line: line, Kind: mapping.TimeKind(line % 3), Absent: line%5 == 0,
 		}
 		want[key] = append(want[key], sample)
 		if err := s.add([]series.Key{series.Key(key)}, []mapping.Sample{sample}, 0); err != nil {

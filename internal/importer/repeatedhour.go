@@ -43,7 +43,7 @@ func (h *repeatedHour) add(s mapping.Sample, o *mapping.Options) {
 		h.shift = int64(before-after) * 1000
 		h.end = change.UnixMilli() + h.shift
 	}
-	if s.Repeated {
+	if s.Kind == mapping.Repeated {
 		h.open[fileOf(s.Line)] = true
 	} else if s.Time >= h.end {
 		delete(h.open, fileOf(s.Line))
@@ -56,7 +56,7 @@ func (r *resolver) settleHour() error {
 	samples := r.hour.samples
 	rows, next := make(map[int64][]*mapping.Sample), make(map[int64]*mapping.Sample)
 	for i, s := range samples {
-		if file := fileOf(s.Line); s.Repeated {
+		if file := fileOf(s.Line); s.Kind == mapping.Repeated {
 			rows[file] = append(rows[file], &samples[i])
 		} else if s.Time >= r.hour.end && next[file] == nil {
 			next[file] = &samples[i]

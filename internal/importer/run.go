@@ -17,7 +17,7 @@ import (
 
 // A sorted run is a sequence of records, each after its length in four bytes. A record
 // is a key after its length, and then samples: the change in the step of time, the
-// step of the line with four flags, the offset if that has changed, and the value. That is about ten bytes a sample.
+// step of the line with the kind of time and two flags, the offset if that has changed, and the value. That is about ten bytes a sample.
 // Only the process that wrote a run can read it, so it has no version.
 const (
 	// A merge holds one record and one buffer for each run.
@@ -25,7 +25,7 @@ const (
 	runBufferBytes  = 8 << 10
 	writeBatchBytes = 1 << 20
 
-	repeatedFlag, absentFlag, offsetFlag, localFlag, flagBits = 1, 2, 4, 8, 4
+	kindMask, absentFlag, offsetFlag, flagBits = 3, 4, 8, 4
 )
 
 var le = binary.LittleEndian
@@ -45,13 +45,7 @@ func (w *runWriter) add(key string, samples []mapping.Sample) {
 		var time, step, line int64
 		var offset int16
 		for _, s := range record {
-			flags := (s.Line - line) << flagBits
-			if s.Repeated {
-				flags |= repeatedFlag
-			}
-			if s.Local {
-				flags |= localFlag
-			}
+			flags := (s.Line-line)<<flagBits | int64(s.Kind)
 			if s.Absent {
 				flags |= absentFlag
 			}
@@ -123,7 +117,7 @@ func (r *runReader) next() error {
 		line += flags >> flagBits
 		r.decoded = append(r.decoded, mapping.Sample{
 			Time: time, Line: line, Offset: offset, Value: math.Float64frombits(le.Uint64(b)),
-			Local: flags&localFlag != 0, Repeated: flags&repeatedFlag != 0, Absent: flags&absentFlag != 0,
+			Kind: mapping.TimeKind(flags & kindMask), Absent: flags&absentFlag != 0,
 		})
 	}
 	r.rest = r.decoded

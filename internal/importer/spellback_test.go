@@ -17,7 +17,7 @@ func TestAnInstantMustSpellItsOwnRow(t *testing.T) {
 		{Time: change + 1, Offset: 120}: false, {Time: change + 1, Offset: 60}: true,
 	} {
 		j := &importJob{Config: pipedIn(t, "Europe/Oslo", ""), origins: origins{{name: "t.csv"}}}
-		s.Local = true
+		s.Kind = mapping.Local
 		if err := j.newResolver(ignore).keep(s); (err == nil) != isRight {
 			t.Errorf("%+v gives %v", s, err)
 		}

@@ -13,7 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// A Sample is one cell of readings.
+// A Sample is one cell of readings. It has 32 bytes, and sorting takes longer with each one more.
 type Sample struct {
 	Time  int64
 	Value float64
@@ -23,13 +23,26 @@ type Sample struct {
 	Series int32
 	// Offset is how far ahead of UTC the row writes the time, in minutes.
 	Offset int16
-	// Local says that the row names no offset, so that Options.Zone has given it one.
-	Local bool
-	// Repeated says that the clocks show the row's time twice, and that Time is the first.
-	Repeated bool
+	Kind   TimeKind
 	// Absent is set only with Repeated, since there an empty cell holds a place in the order of rows.
 	Absent bool
 }
+
+// A TimeKind says how a row's time has become an instant.
+type TimeKind uint8
+
+// The kinds.
+const (
+	// Exact times have an offset, or are in UTC.
+	Exact TimeKind = iota
+	// Local times have got their offset from Options.Zone.
+	Local
+	// Repeated times are local ones that the clocks show twice. Sample.Time is the first.
+	Repeated
+)
+
+// IsLocal reports whether Options.Zone has given the row its offset.
+func (s Sample) IsLocal() bool { return s.Kind != Exact }
 
 // Written returns the date and the time of day that the row has, counted as if they were UTC.
 func (s Sample) Written() int64 { return s.Time + int64(s.Offset)*minuteMillis }
@@ -179,7 +192,7 @@ func (m *mapper) mapRow(row int) error {
 			return err
 		case err != nil || doubt != nil:
 			doubt = cmp.Or(doubt, err)
-		case s.Absent && !s.Repeated: // even at a time that the clocks skip
+		case s.Absent && s.Kind != Repeated: // even at a time that the clocks skip
 			m.out.Absent++
 		case zoneErr != nil:
 			return zoneErr
@@ -219,12 +232,18 @@ func (m *mapper) firstInstant(day cell.Time) (instant int64, repeated bool, err 
 }
 
 func (m *mapper) setTime(s *Sample, t cell.Time) (err error) {
+	var isRepeated bool
 	if isDate := !m.times.hasTimeOfDay && m.times.clock == nil && m.slots == nil; isDate {
-		s.Time, s.Repeated, err = m.firstInstant(t)
+		s.Time, isRepeated, err = m.firstInstant(t)
 	} else {
-		s.Time, s.Repeated, err = m.instant(t)
+		s.Time, isRepeated, err = m.instant(t)
 	}
-	s.Offset, s.Local = int16((t.Written()-s.Time)/minuteMillis), t.Local && m.Zone != nil
+	s.Offset, s.Kind = int16((t.Written()-s.Time)/minuteMillis), Exact
+	if isRepeated {
+		s.Kind = Repeated
+	} else if t.Local && m.Zone != nil {
+		s.Kind = Local
+	}
 	return err
 }
 
@@ -235,14 +254,16 @@ func (m *mapper) setSlot(s *Sample, day cell.Time, at slot) error {
 	}
 	err := m.setTime(s, day.At(at.clock))
 	if err == nil && at.pass == secondPass {
-		if !s.Repeated {
+		if s.Kind != Repeated {
 			return errors.New("a time of day has readings in two columns, but the clocks do not show it twice on this day; " +
 				"name the zone with --tz, and add --period or --interval-end if the columns are named for their ends")
 		}
 		shift := int64(s.Offset)*minuteMillis - m.offsetAt(cell.Time{Millis: s.Time + cell.DayMillis})
 		s.Time, s.Offset = s.Time+shift, s.Offset-int16(shift/minuteMillis)
 	}
-	s.Repeated = s.Repeated && at.pass == anyPass
+	if s.Kind == Repeated && at.pass != anyPass {
+		s.Kind = Local
+	}
 	return err
 }
 
