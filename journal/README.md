@@ -10,6 +10,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 
 ## The tree
 
+- [Memory from a request's first byte to its last](memory-from-first-byte-to-last.md): a request owns its handler's memory, and a guard sheds load near the cap.
 - [Own frames on shared links](own-frames-on-shared-links.md): the protocol between nodes, and why it is not a library's.
 - [Requests that can grow](requests-that-can-grow.md): adding a field without stopping the cluster.
 - [Switching where the merge runs dry](switching-where-the-merge-runs-dry.md): replacing a dead or frozen node in the middle of a stream.
@@ -84,6 +85,8 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 
 ## Writes and recovery
 
+- [Declaring an edit](declaring-an-edit.md): how a leader keeps a late deletion or replacement from changing later writes.
+- [Labels that tell senders apart](labels-that-tell-senders-apart.md): what OTLP and the line protocol may leave out, and what not.
 - [Each shard is an ordered log](an-ordered-log.md): Raft in place of a vote on each sample, with the two side by side.
 - [Followers commit, so reads never wait for an election](followers-commit.md): where this Raft differs from the textbook.
 - [Recovering without trusting a disk](recovering-without-trusting-a-disk.md) †: how a replica rejoins, when its disk may be an old copy.
@@ -142,7 +145,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A line before a full link](a-line-before-a-full-link.md): requests wait before any part is sent, so an overloaded link stays useful.
 - [Asking around for another map](asking-around-for-another-map.md): how former placers find the later map, and how an operator ends a fork.
 - [Recording every write](recording-every-write.md): why a server syncs before each 204, its two files, and what that costs.
-- [What no protocol can end](what-no-protocol-can-end.md): the four assumptions, and what was tried against each.
+- [What no protocol can end](what-no-protocol-can-end.md): the assumptions of the guarantees, and what was tried against each.
 - [Leading around a cut link](leading-around-a-cut-link.md): how a leader tells a cut from a death, and what relays and the status needed.
 - [A new voter recovers from one peer](a-new-voter-recovers-from-one-peer.md): a proof that needs no new format.
 - [The map in three sites](the-map-in-three-sites.md): why nine, eight or six placers, and what keeping a silent site's seats broke.
@@ -153,6 +156,8 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 
 ## Clients and files
 
+- [Import accounts for every cell](import-accounts-for-every-cell.md): checks of the result in place of more rules, and a generated test.
+- [Selectors that come with their scope](selectors-that-come-with-their-scope.md): one type, so that no code sees the one without the other.
 - [Filling the client's link, and noticing a frozen root](stripes-and-heartbeats.md) †: several connections for one export.
 - [Stuck frames and slow links](stuck-frames-and-slow-links.md): lost packets, and how many connections to use.
 - [One bad file costs only that file](one-bad-file.md): a store's errors in classes, and commands that list what is not done.
@@ -263,6 +268,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 
 ## Checking
 
+- [Steady tests of priority](steady-tests-of-priority.md): timing requests from the cluster's own core, and what the system then fails.
 - [Restoring the eased tests](restoring-the-eased-tests.md): what each had stopped asking, and the bugs that showed again.
 - [Simulating the tree](simulating-the-tree.md): seeded schedules of faults.
 - [The simulation asks for progress while a fault lasts](progress-while-a-fault-lasts.md): what the replicas' simulation could not see, and what it found once it could.
