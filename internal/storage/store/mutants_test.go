@@ -76,7 +76,7 @@ func TestMendingCatchesMutants(t *testing.T) {
 			"out.Provisional = inputs[0].Provisional", ""},
 		"writes outlast a loss of keys": {"TestAStoreThatGoesOnAloneGivesUpKeysThatNoReplicaHas", "version/view.go",
 			" + c.Breaks*generationsPerBreak", ""},
-		"lost keys stay in the cache": {"TestAStoreThatGoesOnAloneGivesUpKeysThatNoReplicaHas", "repair/table.go",
+		"lost keys stay in the cache": {"TestAStoreThatGoesOnAloneGivesUpKeysThatNoReplicaHas", "repair/salvage_keys.go",
 			"f.NumberRange().All()", "version.NumberSet{}"},
 		"an excerpt outlives its file": {"TestAnExcerptLeavesTheDiskWithItsFile", "version/checkpoint.go",
 			"c.Excerpts = Where(c.Excerpts, c.HasOriginOf)", ""},

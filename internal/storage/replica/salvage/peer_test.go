@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"context"
+	"maps"
 	"math"
 	"testing"
 
@@ -90,5 +91,44 @@ func TestNoPeerIsAskedForTheEntryOfTheLoss(t *testing.T) {
 		if s.expect(s.salvage(seed, s.config(seed, peer)), isOfTheFirstMeter); peer.wanted > s.last() {
 			s.t.Errorf("a peer that ends at entry %d is asked for entry %d", s.last(), peer.wanted)
 		}
+	})
+}
+
+// withoutSomeKeys returns a replica that has sealed at some entries, and has lost a few hundred bytes at some shares of each table.
+func (s *shard) withoutSomeKeys(seals []uint64, shares ...float64) *replica {
+	r := s.restart(s.replicaAt(s.last(), seals...))
+	for _, name := range r.files(".table") {
+		for _, share := range shares {
+			r.damage(name, share, 300)
+		}
+	}
+	r.scrub()
+	return r
+}
+
+// readableKeys returns the series that a store's own salvage would keep.
+func (s *shard) readableKeys(r *replica) values { return s.salvage(r, s.config(r)) }
+
+// The seed has lost its whole table. The peers have lost keys and postings in one place that they share, and in others.
+func TestASalvageKeepsEachKeyThatAnyStoreCanRead(t *testing.T) {
+	inShard(t, func(s *shard) {
+		for part := range 2 {
+			samples := values{}
+			for i := part; i < 8000; i += 2 {
+				samples[at(i, 0)] = 1
+			}
+			s.accept(samples)
+		}
+		first := func() *replica { return s.withoutSomeKeys([]uint64{2}, .02, .06, .3, .4) }
+		second := func() *replica { return s.withoutSomeKeys([]uint64{1, 2}, .02, .12, .3, .4) }
+		want, other := s.readableKeys(first()), s.readableKeys(second())
+		alone := max(len(want), len(other))
+		if maps.Copy(want, other); len(want) <= alone || len(want) == len(s.leader.shown()) {
+			s.t.Fatalf("the peers have %d series together, and one has %d", len(want), alone)
+		}
+		seed := s.replicaAt(2, 2)
+		seed.damage(seed.files(".table")[0], 0, math.MaxInt)
+		seed.scrub()
+		s.expect(s.salvage(seed, s.config(seed, first(), second())), func(p point) bool { return want[p] == 0 })
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -30,7 +29,7 @@ type Want struct {
 	Start, End int64
 	// Held are the first of those pieces that the asker has in other files.
 	Held *Held `json:",omitzero"`
-	// SkipLost asks for the samples that the peer knows to be current, whatever it has lost.
+	// SkipLost asks for the keys that the peer can read, or the samples that it knows to be current, whatever it has lost.
 	SkipLost bool `json:",omitzero"`
 	// A table wants those with these numbers, each as a Digest whose Sum is its number. They are 0 for a segment.
 	FirstNumber, LastNumber uint64
@@ -42,6 +41,10 @@ type Want struct {
 }
 
 func (w *Want) inTable() bool { return w.LastNumber != 0 }
+
+func (w *Want) numbers() version.NumberRange {
+	return version.NumberRange{First: w.FirstNumber, Last: w.LastNumber}
+}
 
 // span returns the wanted times. It reaches past the cutoff, back to what has been purged.
 func (w *Want) span(v *version.View) piece.Range {
@@ -83,10 +86,11 @@ func (s *Repairer) Supply(ctx context.Context, w Want, bytes int) (Page, error) 
 	}
 	var records stream.Record
 	switch {
+	case w.inTable() && w.SkipLost:
+		records, err = s.supplyRemainingRows(ctx, v, &w, bytes)
 	case w.inTable():
-		err = s.visitRows(ctx, v, &w, version.NumberRange{First: w.FirstNumber, Last: w.LastNumber}, func(row table.Row) (bool, error) {
-			number := chunk.Summary{MinTime: series.EndOfSeries, MaxTime: series.EndOfSeries, Sum: row.Number}
-			records = stream.AppendDigest(records, row.Key, number)
+		err = s.visitRows(ctx, v, &w, w.numbers(), func(row table.Row) (bool, error) {
+			records = appendRow(records, row)
 			return len(records) < bytes, nil
 		})
 	case w.SkipLost:
@@ -138,12 +142,19 @@ func (s *Repairer) reach() uint64 {
 func (s *Repairer) visitRows(
 	ctx context.Context, v *version.View, w *Want, numbers version.NumberRange, visit func(table.Row) (more bool, _ error),
 ) error {
+	return s.visitRowsOf(ctx, v, v.Tables, w, numbers, visit)
+}
+
+// visitRowsOf is visitRows for the view's memtables and some of its tables.
+func (s *Repairer) visitRowsOf(
+	ctx context.Context, v *version.View, tables []*version.TableFile, w *Want, numbers version.NumberRange, visit func(table.Row) (more bool, _ error),
+) error {
 	var fresh []*table.Fresh
 	for m := range v.Memtables {
 		fresh = append(fresh, m.Series)
 	}
 	var rows table.Merged
-	err := rows.Seek(read.TableCursors(v.Tables, fresh, numbers, nil), w.After.Key, nil)
+	err := rows.Seek(read.TableCursors(tables, fresh, numbers, nil), w.After.Key, nil)
 	for ; err == nil; err = cmp.Or(ctx.Err(), s.versions.Stopped(), rows.Next()) {
 		row, order := rows.Row(), -1
 		if len(w.Through) > 0 {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -28,47 +29,6 @@ func (m *mender) mendTable(f *version.TableFile) error {
 		}
 		return err
 	})
-}
-
-// salvageTable rewrites f with the keys that can be had. The samples of the others can no longer be
-// found, and go when their segments are next rewritten.
-func (m *mender) salvageTable(f *version.TableFile) error {
-	s := m.repairer
-	if err := s.host.PauseApply(m.ctx); err != nil {
-		return err
-	}
-	defer s.host.ResumeApply()
-	rows := func(add func(table.Row) error) error {
-		var last series.Key
-		keep := func(row table.Row) error {
-			if last = append(last[:0], row.Key...); m.contents.Dropped.Has(row.Number) {
-				return nil
-			}
-			return cmp.Or(add(row), m.stopped())
-		}
-		return f.Open().Salvage(keep, func(gap table.Gap) error { return m.salvageRows(f, gap, &last, keep) })
-	}
-	err := s.jobs.ReplaceTables(m.contents, []*version.TableFile{f}, m.throttle, rows, func(c *version.Contents) { c.Breaks++; c.KeyBreaks++ })
-	s.host.OnLostKeys(f.NumberRange().All())
-	return err
-}
-
-// salvageRows visits the series of a gap that can be had. last is the key that has been visited last.
-func (m *mender) salvageRows(f *version.TableFile, gap table.Gap, last *series.Key, visit func(table.Row) error) error {
-	want := m.wantOf(f)
-	err := m.fillRows(f, gap, want, visit)
-	if !isFinalLoss(err) {
-		return err
-	}
-	m.repairer.versions.Log.Warn("series are given up for good, unless a replica that is behind has them", "error", err)
-	want.Durable, want.Through = 0, gap.Before
-	for range m.peers {
-		m.peers, want.After = rotate(m.peers), series.After(bytes.Clone(*last), nil)
-		if err := m.fetchRows(f, want, visit); err != nil && !isFinalLoss(err) {
-			return err
-		}
-	}
-	return nil
 }
 
 // isFinalLoss reports whether every peer has said that it lacks something.
@@ -144,9 +104,9 @@ func (m *mender) fetchRows(f *version.TableFile, want Want, visit func(table.Row
 		if record == nil || bytes.Equal(record.Key(), want.Through) {
 			return err
 		}
-		row := table.Row{Key: record.Key(), Number: record.Summary().Sum}
-		if record.Kind() != stream.Digest || !f.NumberRange().Has(row.Number) {
-			return errors.New("a peer supplied a series that the table did not hold")
+		row, err := rowOf(f, record)
+		if err != nil {
+			return err
 		}
 		number := row.Number
 		if want.AnyEdit {
@@ -159,4 +119,18 @@ func (m *mender) fetchRows(f *version.TableFile, want Want, visit func(table.Row
 			return err
 		}
 	}
+}
+
+// appendRow appends a series as a peer supplies it.
+func appendRow(records stream.Record, row table.Row) stream.Record {
+	return stream.AppendDigest(records, row.Key, chunk.Summary{MinTime: series.EndOfSeries, MaxTime: series.EndOfSeries, Sum: row.Number})
+}
+
+// rowOf undoes appendRow for a series of f.
+func rowOf(f *version.TableFile, record stream.Record) (table.Row, error) {
+	row := table.Row{Key: record.Key(), Number: record.Summary().Sum}
+	if record.Kind() != stream.Digest || !f.NumberRange().Has(row.Number) {
+		return table.Row{}, errors.New("a peer supplied a series that the table did not hold")
+	}
+	return row, nil
 }

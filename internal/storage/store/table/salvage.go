@@ -20,10 +20,14 @@ type Gap struct {
 // Salvage reads what is left of a damaged file, in key order.
 // It calls visit for each series that it can read, and fill for each run that it cannot.
 func (f *File) Salvage(visit func(Row) error, fill func(Gap) error) error {
+	return f.salvageFrom(0, visit, fill)
+}
+
+func (f *File) salvageFrom(ordinal int64, visit func(Row) error, fill func(Gap) error) error {
 	var (
 		keys keysReader
 		row  Row
-		gap  Gap
+		gap  = Gap{first: ordinal, end: ordinal}
 	)
 	keys.reset(f, 0)
 	for gap.end < keys.end() {
@@ -49,6 +53,45 @@ func (f *File) Salvage(visit func(Row) error, fill func(Gap) error) error {
 		return fill(gap)
 	}
 	return nil
+}
+
+// Remains visits, in key order, each series after a key that a damaged file can still read or Rebuild.
+func (f *File) Remains(after series.Key, hasher series.Hasher, memory int, visit func(Row) error) error {
+	var keys keysReader
+	keys.reset(f, 0)
+	start, err := keys.search(after, new(Row))
+	if errors.Is(err, disk.ErrCorrupt) {
+		start = 0
+	} else if err != nil {
+		return err
+	}
+	last := bytes.Clone(after)
+	visitNew := func(row Row) error {
+		if bytes.Compare(row.Key, last) <= 0 {
+			return nil
+		}
+		last = append(last[:0], row.Key...)
+		return visit(row)
+	}
+	return f.salvageFrom(start, visitNew, func(gap Gap) error { return f.rebuildPastDamage(gap, hasher, memory, visitNew) })
+}
+
+// rebuildPastDamage halves a gap until the blocks that cannot be rebuilt stand alone. It may visit a series again.
+func (f *File) rebuildPastDamage(gap Gap, hasher series.Hasher, memory int, visit func(Row) error) error {
+	err := f.Rebuild(gap, hasher, memory, visit)
+	if !errors.Is(err, disk.ErrCorrupt) {
+		return err
+	}
+	if gap.end-gap.first <= blockSeries {
+		return nil
+	}
+	front, back := gap, gap
+	front.end = (gap.first + gap.end) / 2
+	back.first = front.end
+	if err := f.rebuildPastDamage(front, hasher, memory, visit); err != nil {
+		return err
+	}
+	return f.rebuildPastDamage(back, hasher, memory, visit)
 }
 
 // Rebuild visits the series of a gap that follow gap.After, in key order. It puts their keys together from the
