@@ -10,4 +10,6 @@
 
 **Fix.** A store now supplies every key that it can read, or rebuild from its postings, and passes over the rest. The seed merges what it and each peer supply, so the outcome no longer depends on which replica is the seed. A peer of an earlier release still stops at its first damage.
 
-**Test.** `TestASalvageKeepsEachKeyThatAnyStoreCanRead`.
+The salvage of samples walked a peer's keys in the same way, and failed at that block on every attempt. It now passes over it too.
+
+**Test.** `TestASalvageKeepsEachKeyThatAnyStoreCanRead` and `TestAPeersLostKeysEndNoSalvageOfSamples`.

@@ -1,13 +1,13 @@
 # Stores that were set aside mend no peer
 
-**Class:** hang. **State:** open.
+**Class:** hang, and a loss if the operator followed the advice. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
-**How it showed.** Two manifests could not be read for a second at a start, and the third store had one flipped bit. The two replicas copied that damage, and the status advised an override, although their sound stores were in `damaged`. They stay there, also after the override.
+**How it showed.** Two manifests could not be read for a second at a start, and the third store had one flipped bit. The two replicas copied that damage, and the status advised an override, although their sound stores were in `damaged`. The override dropped samples that those held.
 
-**Cause.** A replica takes its store back only while no peer has one to copy, and a mend never reads `damaged`.
+**Cause.** A replica takes its store back only while no peer has one to copy, and a mend never read `damaged`.
 
-**Fix.** None was tried. A store in `damaged` could be one more source of a mend.
+**Fix.** Each store in `damaged` whose manifest can be read is [one more source](../mending-from-stores-that-were-set-aside.md) of the shard's mends, and of an override of damage.
 
-**Test.** `TestStoresThatWereSetAsideMendTheThird` is expected to fail.
+**Test.** `TestStoresThatWereSetAsideMendTheThird`, `TestAnOverrideOfDamageKeepsWhatOnlyAStoreThatWasSetAsideHolds` and `TestAStoreThatWasSetAsideSuppliesNothingThatARollbackLost`.

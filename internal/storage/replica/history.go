@@ -52,13 +52,24 @@ func (s *session) matchHistories(log *wal.Log, contents *wal.Contents) error {
 	default:
 		return errOtherLog
 	}
-	state.History.ID, state.History.Founding, state.Former = own, cmp.Or(state.History.Founding, name.Founding), nil
-	s.storeFounding = state.History.Founding
+	state.History.ID, state.History.Founding = own, cmp.Or(state.History.Founding, name.Founding)
+	s.renameDamagedStores(state)
+	state.Former, s.storeFounding = nil, state.History.Founding
 	return s.nameStore(state.History)
 }
 
 func (s *session) nameStore(h raft.History) error {
 	return datadir.NameHistory(s.cfg.fs, s.dir.Path(datadir.StoreDir), h)
+}
+
+// renameDamagedStores has the stores that were set aside follow the log into a new history.
+func (s *session) renameDamagedStores(state *raft.State) {
+	if state.Former == nil {
+		return
+	}
+	if err := s.dir.RenameDamagedStores(*state.Former, state.History); err != nil {
+		s.cfg.Log.Warn("a store that was set aside can now supply only exact copies", "error", err)
+	}
 }
 
 // followLog gives the store the history that the log has just saved, before anything of it is applied.
@@ -68,6 +79,7 @@ func (s *session) followLog() error {
 	if state.Former == nil && state.History.Founding == s.storeFounding {
 		return nil
 	}
+	s.renameDamagedStores(&state)
 	err := s.nameStore(state.History)
 	if err == nil {
 		s.node.Stamped()

@@ -85,6 +85,7 @@ func newStore(s *session) *datadir.Store {
 }
 
 func newMending(s *session, held *datadir.Store) (*mend.Mender, *mend.Supplier) {
+	setAside := mend.NewSetAsideStores(s.Ctx, held, func() *raft.Status { return &s.view.Load().Status })
 	mender := mend.New(mend.Config{
 		Store: held, Ledger: s.cfg.Ledger, Log: s.cfg.Log, PageBytes: s.cfg.limits.batchBytes,
 		Guard:   func(attempt func(context.Context) error) error { return s.borrowers.run(&s.borrowers.mend, attempt) },
@@ -101,11 +102,18 @@ func newMending(s *session, held *datadir.Store) (*mend.Mender, *mend.Supplier) 
 			}
 			return sources
 		},
-		Guests: func(ctx context.Context) []repair.Peer { return s.guests.mendSources(ctx, s.peers, s.countLosses()) },
+		Reserves: func(ctx context.Context) []repair.Peer {
+			reserves := append(setAside.Sources(s.countLosses()), s.guests.mendSources(ctx, s.peers, s.countLosses())...)
+			for _, slot := range raft.Peers(s.self) {
+				stores, _ := s.mendSource(slot).SetAside(ctx) // the next attempt asks again
+				reserves = append(reserves, stores...)
+			}
+			return reserves
+		},
 	})
 	return mender, &mend.Supplier{
 		Ledger: s.cfg.Ledger, PageBytes: s.cfg.limits.batchBytes, StoreAt: s.storeAt,
-		CountLosses: s.countLosses,
+		CountLosses: s.countLosses, SetAside: setAside,
 	}
 }
 

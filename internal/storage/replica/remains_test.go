@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -164,21 +163,6 @@ func TestAStoreWithoutABranchIsNotTakenBackAcrossARollback(t *testing.T) {
 		if time.Sleep(time.Minute); !s.has(C, "damaged/store") {
 			s.t.Error("the store was taken back")
 		}
-	})
-}
-
-func TestStoresThatWereSetAsideMendTheThird(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, waitsForAnOperator, func(t *testing.T) {
-		inStory(t, options{limits: tinyLimits}, func(s *story) {
-			paths := s.sealDay(newMeterDay(daysAgo(10), 20, 50), A, B, C)
-			s.fill("trimmed", 30)
-			s.flush(A, B, C)
-			s.crash(A, B, C)
-			s.damage(C, paths[C], 10, 1)
-			s.hideStores(A, B)
-			s.requireRecovery()
-		})
 	})
 }
 

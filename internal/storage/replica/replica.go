@@ -24,6 +24,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
+	"kestrelgrid.example/sluice/internal/storage/replica/mend"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 	"kestrelgrid.example/sluice/internal/storage/replica/split"
@@ -208,6 +209,9 @@ func Open(cfg Config) (*Replica, error) {
 			return nil, s.notReady()
 		}
 		return s.supplier.Answer(ctx, request)
+	})
+	r.handleStore(mend.SetAsideCall, func(s *session, _ context.Context, _ int, _ []byte) ([]byte, error) {
+		return s.supplier.AnswerSetAside()
 	})
 	r.handleStore(scrub.TallyCall, func(s *session, ctx context.Context, _ int, request []byte) ([]byte, error) {
 		return s.comparer.Answer(ctx, request)

@@ -13,19 +13,21 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/recovery"
 	"kestrelgrid.example/sluice/internal/storage/replica/salvage"
+	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
 
 // A salvager is a seed's part in an override of damage.
 type salvager struct {
-	loop    *eventloop.Loop
-	self    int
-	node    *raft.Node
-	entries *logReader
-	dir     datadir.Dir
-	store   *datadir.Store
-	view    *atomic.Pointer[view]
-	ledger  *flow.Ledger
-	source  func(peer int) mend.Source
+	loop     *eventloop.Loop
+	self     int
+	node     *raft.Node
+	entries  *logReader
+	dir      datadir.Dir
+	store    *datadir.Store
+	view     *atomic.Pointer[view]
+	ledger   *flow.Ledger
+	source   func(peer int) mend.Source
+	setAside *mend.SetAsideStores
 
 	// failure is that of the last attempt.
 	failure atomic.Pointer[error]
@@ -73,14 +75,35 @@ func (s *salvager) try(v *view) error {
 	if !v.reseed.After.IsAdopted() {
 		cfg.Committed = v.reseed.Through
 	}
-	for _, peer := range raft.Peers(s.self) {
-		if peer != v.excluded {
-			source := s.source(peer)
-			source.Losses = cfg.EarlierLosses()
-			cfg.Peers = append(cfg.Peers, source)
-		}
-	}
+	cfg.Peers = s.sources(v, cfg.EarlierLosses())
 	return salvage.Run(s.loop.Ctx, cfg)
+}
+
+// sources returns the peers' stores, and all that they or the seed have set aside.
+func (s *salvager) sources(v *view, losses uint64) []repair.Peer {
+	var live []repair.Peer
+	setAside := s.setAside.Sources(losses)
+	for _, peer := range raft.Peers(s.self) {
+		if peer == v.excluded {
+			continue
+		}
+		source := s.source(peer)
+		source.Losses = losses
+		stores, err := source.SetAside(s.loop.Ctx)
+		if err != nil {
+			stores = []repair.Peer{unlistedStores{err}}
+		}
+		live, setAside = append(live, source), append(setAside, stores...)
+	}
+	return append(live, setAside...)
+}
+
+// unlistedStores stands for what a peer may have set aside. The salvage fails only if it would give something up without them.
+type unlistedStores struct{ err error }
+
+// Supply implements repair.Peer.
+func (u unlistedStores) Supply(context.Context, repair.Want, int) (repair.Page, error) {
+	return repair.Page{}, u.err
 }
 
 func (s *salvager) readEntries(ctx context.Context, first, last uint64) ([]raft.Entry, error) {

@@ -129,7 +129,7 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	}
 	s.salvager = &salvager{
 		loop: s.Loop, self: s.self, node: s.node, entries: s.entries, dir: s.dir, store: s.store, view: &s.view,
-		ledger: s.cfg.Ledger, source: s.mendSource,
+		ledger: s.cfg.Ledger, source: s.mendSource, setAside: s.supplier.SetAside,
 	}
 	s.messenger = &messenger{
 		loop: s.Loop, self: s.self, node: s.node, peers: s.peers, identities: s.identities, contacts: &s.contacts,

@@ -49,6 +49,8 @@ var (
 	ErrOutOfStep = repair.ErrOutOfStep
 )
 
+const defaultMemory = 256 << 20
+
 // Options configure a store. The zero value is usable.
 type Options struct {
 	// FS is the file system. The default is the operating system's.
@@ -114,7 +116,7 @@ func Open(dir string, id version.Identity, opts Options) (*Store, error) {
 	s := &Store{opts: opts, applying: disk.NewGate(), spareCores: newSpareCores()}
 	var err error
 	s.versions, err = version.Open(version.Folder{FS: opts.FS, Dir: dir}, id, version.Options{
-		Log: opts.Log, Budget: budget.Budget(cmp.Or(opts.Memory, 256<<20)), Archive: opts.Archive, Version3: opts.Version3, Replicated: opts.Replicated,
+		Log: opts.Log, Budget: budget.Budget(cmp.Or(opts.Memory, defaultMemory)), Archive: opts.Archive, Version3: opts.Version3, Replicated: opts.Replicated,
 		OnCommit: func() { s.scanner.Unpin() }, OnDamage: opts.OnDamage, OnExcerptDamage: func() { s.jobs.Review() },
 	})
 	if err != nil {

@@ -2,7 +2,6 @@ package datadir
 
 import (
 	"errors"
-	"strings"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -18,11 +17,8 @@ func (s *Store) Recovered(needed uint64, leaps raft.Leaps) string {
 	if s.Load().Applied() > 0 {
 		return ""
 	}
-	damaged := s.Dir.Path(DamagedDir)
-	names, _ := s.Dir.FS.List(damaged) // usually there is no such folder
-	for _, name := range names {
-		path := s.Dir.FS.PathJoin(damaged, name)
-		if strings.HasPrefix(name, StoreDir) && s.isNamedAs(path, leaps) && store.WouldOpenAt(s.Dir.FS, path, s.Identity) >= needed {
+	for _, folder := range s.Dir.DamagedStores() {
+		if path := s.Dir.Path(folder); s.isNamedAs(path, leaps) && store.WouldOpenAt(s.Dir.FS, path, s.Identity) >= needed {
 			return path
 		}
 	}

@@ -34,8 +34,9 @@ type Config struct {
 
 	// Sources returns the stores that one attempt asks.
 	Sources func() []repair.Peer
-	// Guests returns the stores of nodes without a seat, which are asked for what the Sources lack.
-	Guests func(context.Context) []repair.Peer
+	// Reserves returns the stores that are asked for what the Sources lack: those of nodes without a seat,
+	// and those that were set aside.
+	Reserves func(context.Context) []repair.Peer
 	// Guard runs an attempt, and may cancel it.
 	Guard func(attempt func(context.Context) error) error
 	// HasLost is that of repair.MendOptions.
@@ -165,9 +166,9 @@ func (m *Mender) mendAll(ctx context.Context) error {
 	if _, isLacking := errors.AsType[*repair.LossError](err); !isLacking {
 		return err
 	}
-	// Only the peers' answers say what a failure means: a guest that is out of step has no store to copy.
-	guests := m.cfg.Guests(ctx)
-	if opts.Peers = append(opts.Peers, guests...); len(guests) > 0 && damaged.Repair.Mend(ctx, opts) == nil {
+	// Only the peers' answers say what a failure means: a reserve that is out of step has no store to copy.
+	reserves := m.cfg.Reserves(ctx)
+	if opts.Peers = append(opts.Peers, reserves...); len(reserves) > 0 && damaged.Repair.Mend(ctx, opts) == nil {
 		return nil
 	}
 	return err

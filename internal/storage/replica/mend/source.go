@@ -2,6 +2,7 @@ package mend
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -28,6 +29,30 @@ type Source struct {
 	Losses uint64
 	// CommitOf asks a peer how far it has committed.
 	CommitOf func(ctx context.Context, slot int) (uint64, error)
+
+	folder string // see request.Folder
+}
+
+// listTimeout bounds a SetAsideCall.
+const listTimeout = 5 * time.Second
+
+// SetAside returns the stores that the same replica has set aside.
+func (s Source) SetAside(ctx context.Context) (sources []repair.Peer, _ error) {
+	if err := s.Peers.Check(s.Slot); err != nil {
+		return nil, s.Named(err)
+	}
+	reply, err := peer.Ask(ctx, s.Peers, s.Slot, SetAsideCall, nil, listTimeout)
+	if fault.ReasonOf(err) == fault.Unserved { // release cb4f9845
+		return nil, nil
+	}
+	var folders []string
+	if err == nil {
+		err = json.Unmarshal(reply, &folders)
+	}
+	for _, s.folder = range folders {
+		sources = append(sources, s)
+	}
+	return sources, s.Named(err)
 }
 
 // Supply implements repair.Peer.
@@ -49,7 +74,7 @@ func (s Source) Named(err error) error {
 
 func (s Source) fetch(ctx context.Context, w repair.Want, bytes int) (page repair.Page, _ error) {
 	defer func() { s.Fetched.Add(int64(len(page.Records))) }()
-	req := request{Damage: w, AfterKey: w.After.Key, AfterTime: w.After.Time, Bytes: bytes, Losses: s.Losses}
+	req := request{Damage: w, AfterKey: w.After.Key, AfterTime: w.After.Time, Bytes: bytes, Losses: s.Losses, Folder: s.folder}
 	reply, err := peer.Ask(ctx, s.Peers, s.Slot, wire.Supply, req, SupplyTimeout)
 	if err != nil && fault.From(err).Damaged {
 		return repair.Page{}, peerDamage{err}

@@ -23,6 +23,8 @@ type request struct {
 	// Losses is that of the asker's Source.
 	// A store that has missed one still holds what was given up.
 	Losses uint64 `json:",omitzero"`
+	// Folder, if set, names one of the SetAsideStores to ask in place of the live store.
+	Folder string `json:",omitzero"`
 }
 
 // outOfStepReply stands for store.ErrOutOfStep. No record is that short.
@@ -38,7 +40,14 @@ type Supplier struct {
 	StoreAt func(ctx context.Context, index uint64) *store.Store
 	// CountLosses returns how often the store has given up damaged samples.
 	CountLosses func() uint64
+	SetAside    *SetAsideStores
 }
+
+// SetAsideCall returns the Folders of a replica's SetAsideStores, in JSON.
+const SetAsideCall = "shard.set-aside"
+
+// AnswerSetAside answers SetAsideCall.
+func (s *Supplier) AnswerSetAside() ([]byte, error) { return json.Marshal(s.SetAside.Folders()) }
 
 // Answer answers wire.Supply.
 func (s *Supplier) Answer(ctx context.Context, encoded []byte) ([]byte, error) {
@@ -46,7 +55,7 @@ func (s *Supplier) Answer(ctx context.Context, encoded []byte) ([]byte, error) {
 	if err := json.Unmarshal(encoded, &req); err != nil || req.Bytes <= 0 {
 		return nil, fault.New(fault.BadRequest, "malformed request for a damaged range")
 	}
-	hasMissedLoss := s.CountLosses() < req.Losses
+	hasMissedLoss := req.Folder == "" && s.CountLosses() < req.Losses
 	if hasMissedLoss && req.Damage.Durable > 0 { // otherwise the mend takes only an exact copy
 		return []byte(outOfStepReply), nil
 	}
@@ -55,7 +64,10 @@ func (s *Supplier) Answer(ctx context.Context, encoded []byte) ([]byte, error) {
 	if want.After.IsZero() {
 		want.After.Time = series.MinTime - 1
 	}
-	source := s.StoreAt(ctx, want.Durable)
+	var source repair.Peer = setAsideSource{s.SetAside, req.Folder, req.Losses}
+	if req.Folder == "" {
+		source = s.StoreAt(ctx, want.Durable)
+	}
 	memory, err := s.Ledger.Await(ctx, flow.Background, store.ScanBytes+2*int64(bytes))
 	if err != nil {
 		return nil, err

@@ -17,7 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -221,13 +220,10 @@ func (r *Refiller) makeRoom(from *download) error {
 
 // damagedStores lists the stores that could not be opened: those that the source holds, and the others.
 func (r *Refiller) damagedStores(from *download) (held, kept []string) {
-	names, _ := r.dir.FS.List(r.dir.Path(datadir.DamagedDir)) // usually there is no such folder
-	for _, name := range names {
-		switch folder := r.dir.FS.PathJoin(datadir.DamagedDir, name); {
-		case !strings.HasPrefix(name, datadir.StoreDir):
-		case r.cfg.IsHeld(from.ctx, folder, from.source):
+	for _, folder := range r.dir.DamagedStores() {
+		if r.cfg.IsHeld(from.ctx, folder, from.source) {
 			held = append(held, folder)
-		default:
+		} else {
 			kept = append(kept, folder)
 		}
 	}

@@ -59,9 +59,8 @@ func (p frozenPeer) Supply(ctx context.Context, w repair.Want, bytes int) (repai
 
 func (p frozenPeer) ask(ctx context.Context, w repair.Want, bytes int) (repair.Page, error) {
 	page, err := p.Peer.Supply(ctx, w, bytes)
-	isChecked := w.Durable == 0 && w.AnyEdit // against the file's own sums
 	switch {
-	case err == nil && !isChecked && page.Reach > p.committed: // it shows entries that are given up
+	case err == nil && !w.IsChecked() && page.Reach > p.committed: // it shows entries that are given up
 		return repair.Page{}, store.ErrOutOfStep
 	case err != nil && !errors.Is(err, store.ErrOutOfStep) && !errors.Is(err, store.ErrCorrupt):
 		p.away = &awayError{err}

@@ -132,3 +132,20 @@ func TestASalvageKeepsEachKeyThatAnyStoreCanRead(t *testing.T) {
 		s.expect(s.salvage(seed, s.config(seed, first(), second())), func(p point) bool { return want[p] == 0 })
 	})
 }
+
+// The seed asks for a range of samples, in the middle of which its peer cannot read the keys.
+func TestAPeersLostKeysEndNoSalvageOfSamples(t *testing.T) {
+	inShard(t, func(s *shard) {
+		samples := values{}
+		for i := range 4000 {
+			samples[at(i, 0)] = 1
+		}
+		s.accept(samples)
+		peer := func() *replica { return s.withoutSomeKeys([]uint64{1}, .02, .3, .4) }
+		want, seed := s.readableKeys(peer()), s.withoutStarts(math.MaxInt, []uint64{1})
+		if len(want) == len(samples) {
+			s.t.Fatal("the peer has lost no key")
+		}
+		s.expect(s.salvage(seed, s.config(seed, peer())), func(p point) bool { return want[p] == 0 })
+	})
+}

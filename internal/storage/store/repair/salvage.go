@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -9,7 +10,6 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/read"
-	"kestrelgrid.example/sluice/internal/storage/store/table"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
 
@@ -28,31 +28,34 @@ func (s *Repairer) salvagePieces(ctx context.Context, v *version.View, w *Want, 
 	span := w.span(v)
 	r, passed := read.OfView(v, span), 0
 	r.Salvager = read.NewSalvager(s.versions, r)
-	err := s.visitRows(ctx, v, w, r.Numbers, func(row table.Row) (bool, error) {
+	rows, err := s.remainingRows(ctx, v, w, r.Numbers, bytes)
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range rows {
 		from := w.startOf(row.Key, span)
-		if err := r.Salvager.FindLosses(row, piece.Range{Start: from, End: span.End}); err != nil {
-			return false, err
+		if err := cmp.Or(ctx.Err(), r.Salvager.FindLosses(row, piece.Range{Start: from, End: span.End})); err != nil {
+			return records, s.versions.Notice(err)
 		}
 		r.Focus(row.Key, row.Number, span)
 		for from <= span.End {
 			p, err := r.Piece(from, span.End, piece.Joined)
 			if err != nil {
-				return false, err
+				return records, s.versions.Notice(err)
 			}
 			if p.Count == 0 {
 				break
 			}
 			if records = stream.AppendPiece(records, row.Key, p.Summary, p.Encoded); len(records) >= bytes {
-				return false, nil
+				return records, nil
 			}
 			from = p.MaxTime + 1
 		}
-		if passed += stream.HeaderBytes + len(row.Key); passed >= bytes {
-			records = appendPassed(records, series.Cursor{Key: row.Key, Time: series.EndOfSeries})
+		if passed += rowBytes(row); passed >= bytes {
+			return appendPassed(records, series.Cursor{Key: row.Key, Time: series.EndOfSeries}), nil
 		}
-		return passed < bytes, nil
-	})
-	return records, err
+	}
+	return records, nil
 }
 
 func appendPassed(records []byte, position series.Cursor) []byte {

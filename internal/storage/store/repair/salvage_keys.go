@@ -104,44 +104,45 @@ func uniteRows(f *version.TableFile, supplies []*supply, before series.Key, visi
 	}
 }
 
-var errPageIsFull = errors.New("the page is full")
+var errPageEnds = errors.New("the page ends")
 
-// supplyRemainingRows returns the first series in w's range that the store can read or rebuild, whatever it has lost.
-func (s *Repairer) supplyRemainingRows(ctx context.Context, v *version.View, w *Want, size int) (records stream.Record, _ error) {
-	var (
-		numbers = w.numbers()
-		rows    []table.Row
-		taken   int // from the current source
-	)
-	take := func(row table.Row) (more bool, _ error) {
+// remainingRows returns a page of the series in w's range of keys that have one of some numbers,
+// and that the store can read or rebuild, whatever it has lost.
+func (s *Repairer) remainingRows(
+	ctx context.Context, v *version.View, w *Want, numbers version.NumberRange, size int,
+) (rows []table.Row, _ error) {
+	var taken int // from the current table
+	take := func(row table.Row) (more bool) {
 		rows = append(rows, table.Row{Key: bytes.Clone(row.Key), Number: row.Number})
 		taken += rowBytes(row)
-		return taken < size, nil
+		return taken < size
 	}
-	if err := s.visitRowsOf(ctx, v, nil, w, numbers, take); err != nil {
+	if err := s.visitRowsOf(ctx, v, nil, w, numbers, func(row table.Row) (bool, error) { return take(row), nil }); err != nil {
 		return nil, err
 	}
 	for _, f := range read.TablesOf(v.Tables, numbers) {
 		taken = 0
 		err := f.Open().Remains(w.After.Key, s.versions.Hasher, size, func(row table.Row) error {
-			more := len(w.Through) == 0 || bytes.Compare(row.Key, w.Through) <= 0
-			if more && numbers.Has(row.Number) && !v.IsDropped(row.Number) {
-				more, _ = take(row)
-			}
-			if !more {
-				return errPageIsFull
+			if len(w.Through) > 0 && bytes.Compare(row.Key, w.Through) > 0 || w.picks(v, numbers, row) && !take(row) {
+				return errPageEnds
 			}
 			return cmp.Or(ctx.Err(), s.versions.Stopped())
 		})
-		if err != nil && !errors.Is(err, errPageIsFull) {
+		if err != nil && !errors.Is(err, errPageEnds) {
 			return nil, err
 		}
 		rows = firstRows(rows, size)
 	}
+	return rows, nil
+}
+
+// supplyRemainingRows answers a Want for a table with SkipLost.
+func (s *Repairer) supplyRemainingRows(ctx context.Context, v *version.View, w *Want, size int) (records stream.Record, _ error) {
+	rows, err := s.remainingRows(ctx, v, w, w.numbers(), size)
 	for _, row := range rows {
 		records = appendRow(records, row)
 	}
-	return records, nil
+	return records, err
 }
 
 // firstRows sorts rows, and keeps the first that fill a page. No source that has filled one has a series missing among them.

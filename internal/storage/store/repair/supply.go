@@ -40,10 +40,19 @@ type Want struct {
 	AnyEdit                       bool `json:",omitzero"`
 }
 
+// IsChecked reports whether any store may answer, since the asker checks the answer against the damaged file's own sums.
+func (w *Want) IsChecked() bool { return w.Durable == 0 && w.AnyEdit && !w.SkipLost }
+
 func (w *Want) inTable() bool { return w.LastNumber != 0 }
 
 func (w *Want) numbers() version.NumberRange {
 	return version.NumberRange{First: w.FirstNumber, Last: w.LastNumber}
+}
+
+// picks reports whether a series of a view has one of some numbers, and does not end before the range.
+func (w *Want) picks(v *version.View, numbers version.NumberRange, row table.Row) bool {
+	isPassed := w.After.Covers(series.Cursor{Key: row.Key, Time: series.EndOfSeries})
+	return !isPassed && numbers.Has(row.Number) && !v.IsDropped(row.Number)
 }
 
 // span returns the wanted times. It reaches past the cutoff, back to what has been purged.
@@ -164,8 +173,7 @@ func (s *Repairer) visitRowsOf(
 			return nil
 		}
 		more := true
-		passed := w.After.Covers(series.Cursor{Key: row.Key, Time: series.EndOfSeries})
-		if row.Selected && !passed && numbers.Has(row.Number) && !v.IsDropped(row.Number) {
+		if row.Selected && w.picks(v, numbers, row) {
 			more, err = visit(row)
 		}
 		if err != nil || !more || order == 0 {

@@ -55,19 +55,19 @@ func (f *File) salvageFrom(ordinal int64, visit func(Row) error, fill func(Gap) 
 	return nil
 }
 
-// Remains visits, in key order, each series after a key that a damaged file can still read or Rebuild.
-func (f *File) Remains(after series.Key, hasher series.Hasher, memory int, visit func(Row) error) error {
+// Remains visits, in key order, each series from a key on that a damaged file can still read or Rebuild.
+func (f *File) Remains(from series.Key, hasher series.Hasher, memory int, visit func(Row) error) error {
 	var keys keysReader
 	keys.reset(f, 0)
-	start, err := keys.search(after, new(Row))
+	start, err := keys.search(from, new(Row))
 	if errors.Is(err, disk.ErrCorrupt) {
 		start = 0
 	} else if err != nil {
 		return err
 	}
-	last := bytes.Clone(after)
+	var last series.Key
 	visitNew := func(row Row) error {
-		if bytes.Compare(row.Key, last) <= 0 {
+		if bytes.Compare(row.Key, from) < 0 || bytes.Compare(row.Key, last) <= 0 {
 			return nil
 		}
 		last = append(last[:0], row.Key...)

@@ -203,8 +203,8 @@ func (c *Checkpoint) Release() {
 	}
 }
 
-// loadCheckpoint reads the manifest, opens its files, and removes the debris.
-func (s *Set) loadCheckpoint() (*Checkpoint, error) {
+// loadContents reads the manifest, and opens none of its files.
+func (s *Set) loadContents() (*Contents, error) {
 	m, err := s.LoadManifest()
 	if err != nil {
 		return nil, err
@@ -225,7 +225,31 @@ func (s *Set) loadCheckpoint() (*Checkpoint, error) {
 		// On a full disk, jobs carry out deletions that are not durable. An override may give their indexes to others.
 		f.Deleted = min(f.Deleted, m.State.Index)
 	}
-	s.nameReach(&m.Contents)
+	return &m.Contents, nil
+}
+
+// openFiles opens all files of some contents, or none.
+func (s *Set) openFiles(c *Contents) error {
+	var opened []*Handle
+	for f := range c.FilesAndExcerpts {
+		if err := s.openDespiteDamage(f); err != nil {
+			for _, h := range opened {
+				h.Close()
+			}
+			return err
+		}
+		opened = append(opened, f.Handle)
+	}
+	return nil
+}
+
+// loadCheckpoint reads the manifest, opens its files, and removes the debris.
+func (s *Set) loadCheckpoint() (*Checkpoint, error) {
+	c, err := s.loadContents()
+	if err != nil {
+		return nil, err
+	}
+	s.nameReach(c)
 	// The last process may have died between renaming the manifest and syncing that.
 	if err := disk.SyncDir(s.FS, s.Dir); err != nil {
 		return nil, err
@@ -234,15 +258,10 @@ func (s *Set) loadCheckpoint() (*Checkpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	var opened []*Handle
-	for f := range m.FilesAndExcerpts {
-		if err := s.openDespiteDamage(f); err != nil {
-			for _, h := range opened {
-				h.Close()
-			}
-			return nil, err
-		}
-		opened = append(opened, f.Handle)
+	if err := s.openFiles(c); err != nil {
+		return nil, err
+	}
+	for f := range c.FilesAndExcerpts {
 		if i, found := slices.BinarySearch(debris, f.Disk.Path); found {
 			debris = slices.Delete(debris, i, i+1)
 		}
@@ -255,7 +274,7 @@ func (s *Set) loadCheckpoint() (*Checkpoint, error) {
 			s.LastFile.Store(max(s.LastFile.Load(), number))
 		}
 	}
-	return newCheckpoint(m.Contents), nil
+	return newCheckpoint(*c), nil
 }
 
 // Commit durably changes the contents, and removes the files that have left them. The change may add

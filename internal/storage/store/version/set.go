@@ -63,10 +63,7 @@ type Set struct {
 // Open locks a folder, and opens the files that its manifest names. A file that is
 // missing or cut short counts as damage, and does not fail Open.
 func Open(f Folder, id Identity, opts Options) (*Set, error) {
-	s := &Set{
-		Folder: f, ID: id, Log: opts.Log, Budget: opts.Budget, Hasher: series.NewHasher(id.Cluster), Archive: opts.Archive,
-		opts: opts, Reserve: NewReserve(f), Committing: disk.NewGate(),
-	}
+	s := newSet(f, id, opts)
 	_, formatted, err := s.List()
 	if err != nil {
 		return nil, err
@@ -82,11 +79,7 @@ func Open(f Folder, id Identity, opts Options) (*Set, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.dirLock.Close())
 	}
-	s.Life, s.end = context.WithCancelCause(context.Background())
-	v := &View{Checkpoint: c, Active: NewMemtable(c.State, head.New(0)), Latest: c.State}
-	v.gatherTombstones()
-	v.gatherSegments()
-	s.view.Store(v)
+	s.start(c)
 	for f := range c.FilesAndExcerpts {
 		if f.openErr != nil {
 			s.ReportDamage(f, f.openErr)
@@ -96,6 +89,37 @@ func Open(f Folder, id Identity, opts Options) (*Set, error) {
 	}
 	s.Reserve.open(&Manifest{id, c.Contents}) // a copy comes without it
 	return s, nil
+}
+
+// OpenReadOnly is Open for a set that never commits. It takes no lock, and leaves the folder as it is.
+// In place of Close, the caller releases the current view.
+func OpenReadOnly(f Folder, id Identity, opts Options) (*Set, error) {
+	s := newSet(f, id, opts)
+	c, err := s.loadContents()
+	if err == nil {
+		err = s.openFiles(c)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.start(newCheckpoint(*c))
+	return s, nil
+}
+
+func newSet(f Folder, id Identity, opts Options) *Set {
+	return &Set{
+		Folder: f, ID: id, Log: opts.Log, Budget: opts.Budget, Hasher: series.NewHasher(id.Cluster), Archive: opts.Archive,
+		opts: opts, Reserve: NewReserve(f), Committing: disk.NewGate(),
+	}
+}
+
+// start publishes the first view.
+func (s *Set) start(c *Checkpoint) {
+	s.Life, s.end = context.WithCancelCause(context.Background())
+	v := &View{Checkpoint: c, Active: NewMemtable(c.State, head.New(0)), Latest: c.State}
+	v.gatherTombstones()
+	v.gatherSegments()
+	s.view.Store(v)
 }
 
 // Stop ends the set's life. No view can be acquired and no commit can begin afterwards.
