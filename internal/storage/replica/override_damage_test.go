@@ -122,6 +122,33 @@ func TestASecondOverrideOfDamageKeepsWhatAnyReplicaCanReadThoughAnAttemptFails(t
 	})
 }
 
+// A peer dies after the seed's store has counted the loss, and comes back with an empty disk.
+func TestAnOverrideOfDamageGoesOnOnceADeadPeerIsReplaced(t *testing.T) {
+	t.Parallel()
+	inShard(t, options{}, func(s *shard) {
+		want, day := values{}, newMeterDay(daysAgo(10), 20, 50)
+		day[1:].addTo(want)
+		for i, path := range s.sealDay(day, A, B, C) {
+			s.damage(i, path, 10, 1)
+			s.damage(i, path, 1000*(i+1), 1)
+		}
+		s.awaitUnmendable()
+		replicas := [...]*Replica{s.live(A), s.live(B), s.live(C)}
+		hasCounted := func(r *Replica) bool { return r.session.Load().countLosses() > 0 }
+		heal := s.impose(false, func(r route) bool { return r.method == wire.Supply && hasCounted(replicas[r.from.Replica]) })
+		s.mustOverride()
+		s.await("counted", func() bool { return slices.ContainsFunc(replicas[:], hasCounted) })
+		seed := slices.IndexFunc(replicas[:], hasCounted)
+		peers := raft.Peers(seed)
+		s.crash(peers[0])
+		heal()
+		time.Sleep(2 * mend.SupplyTimeout)
+		s.wipe(peers[0])
+		s.start(peers[0])
+		s.awaitWhole(want, A, B, C)
+	})
+}
+
 func TestAReplicaSuppliesTheSoundChunkBeforeADamagedOne(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		s.damageUnequalChunks([...]int64{10, 20, 30}, [3]bool{})

@@ -41,13 +41,13 @@ func (s Source) SetAside(ctx context.Context) (sources []repair.Peer, _ error) {
 	if err := s.Peers.Check(s.Slot); err != nil {
 		return nil, s.Named(err)
 	}
-	reply, err := peer.Ask(ctx, s.Peers, s.Slot, SetAsideCall, nil, listTimeout)
+	list, err := peer.Ask(ctx, s.Peers, s.Slot, SetAsideCall, nil, listTimeout)
 	if fault.ReasonOf(err) == fault.Unserved { // release cb4f9845
 		return nil, nil
 	}
 	var folders []string
 	if err == nil {
-		err = json.Unmarshal(reply, &folders)
+		err = json.Unmarshal(list, &folders)
 	}
 	for _, s.folder = range folders {
 		sources = append(sources, s)

@@ -149,3 +149,15 @@ func TestAPeersLostKeysEndNoSalvageOfSamples(t *testing.T) {
 		s.expect(s.salvage(seed, s.config(seed, peer())), func(p point) bool { return want[p] == 0 })
 	})
 }
+
+// The seed cannot tell whether a write of version 4 within its lost chunk was refused. A peer that has applied it can.
+func TestASalvageKeepsTheWritesOfVersion4ThatAPeerHasApplied(t *testing.T) {
+	inShard(t, func(s *shard) {
+		s.writeDay()
+		late := at(0, 3*minute+1)
+		s.write(values{at(0, 3*minute): 666, late: 7}, false)
+		seed, peer := s.withoutFirstChunk(), s.replicaAt(2, 1)
+		peer.damage(peer.files(".samples")[0], 0, 1)
+		s.expect(s.salvage(seed, s.config(seed, peer)), func(p point) bool { return isInFirstChunk(p) && p != late })
+	})
+}
