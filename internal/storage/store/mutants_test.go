@@ -79,7 +79,7 @@ func TestMendingCatchesMutants(t *testing.T) {
 		"lost keys stay in the cache": {"TestAStoreThatGoesOnAloneGivesUpKeysThatNoReplicaHas", "repair/salvage_keys.go",
 			"f.NumberRange().All()", "version.NumberSet{}"},
 		"an excerpt outlives its file": {"TestAnExcerptLeavesTheDiskWithItsFile", "version/checkpoint.go",
-			"c.Excerpts = Where(c.Excerpts, c.HasOriginOf)", ""},
+			"c.HasOriginOf(e) && ", ""},
 		"an excerpt serves any selector": {"TestAnExcerptServesOnlyScansOfItsOwnSeries", "scan/excerpts.go",
 			" && s.filter.Filter.Implies(candidate.Filter)", ""},
 		"summaries serve a scan of samples": {"TestAJobOfMostSeriesKeepsOnlySummariesAndAnEdge", "excerpt/standin.go",
