@@ -45,9 +45,9 @@ I had thought an export harmless if all the saved samples lie on its steps, sinc
 | Refuse if most intervals between saved samples are filled with repeats | Built second, and blind to steps that fill only a few gaps. A step without `--agg` is by definition the sample before it, so fine steps fill nearly every interval. A raw export fills few, and a later day none. |
 | **Refuse if at least half of the stretches that it adds only repeat the value before** | Built. Steps repeat in every gap, however few there are, and raw samples only for an idle meter. An export that shares no time with the cluster, such as the next day, passes. |
 
-The price is a second reading of an export without a manifest, if the cluster has samples in its range. A raw export needs `--as-raw` if it overlaps the saved samples and adds mostly steady stretches, if it has a single time within a day of other saved samples, or if the token cannot read. In the first two cases, some query gives the very same bytes.
+The price is a second reading of an export without a manifest, if the cluster has samples in its range. A raw export needs `--as-raw` if it overlaps the saved samples and adds mostly steady stretches to series that change elsewhere, if it has a single time within a day of other saved samples, or if the token cannot read. In the first two cases, some query gives the very same bytes.
 
-The comparison covers every input that spells out its series, also a table with a column `labels`, and also with `--unchecked`. The exception is JSON lines of one sample each and no trailer: the manual settles a contested sample that way, and the first version of the check refused it. It is still an inference from the cluster: steps pass if the cluster has no sample in their range, even if they repeat its last one before that, as the next day of a steady series does. So does a table from which somebody has removed the column `labels`, since nothing then tells it from a feed's. Only the first option ends the former, and it needs a new version of the `ndjson` format.
+The comparison covers every input that spells out its series, also a table with a column `labels`, and also with `--unchecked`. Its first version [refused ordinary pieces and corrections](bugs/import-refused-ordinary-pieces-and-corrections.md), so input that shows no sign of being an export now needs stronger evidence. It is still an inference from the cluster: steps pass if the cluster has no sample in their range, even if they repeat its last one before that, as the next day of a steady series does. So does a table from which somebody has removed the column `labels`, since nothing then tells it from a feed's. Only the first option ends the former, and it needs a new version of the `ndjson` format.
 
 ## What the later checks cost
 

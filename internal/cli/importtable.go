@@ -35,7 +35,7 @@ func (f *tableFlags) register(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&f.labels, "label-column", nil, "`name` of a column of labels, and no others are; may repeat")
 	flags.StringArrayVar(&f.clocks, "clock-column", nil,
 		"`name` of a column like 12:00 or H17 that holds one time of a row's day, as do those named like it; may repeat")
-	flags.StringVar(&f.zone, "tz", "", "the `zone` of times that name none, such as Europe/Oslo or +05:30 (default UTC)")
+	flags.StringVar(&f.zone, "tz", "", "the `zone` of times that name none, such as Europe/Oslo or +05:30 (default UTC, but not with --replace)")
 	flags.StringVar(&o.Duplicates, "duplicates", "", "for two values at one time in the input: `fail` (the default), first or last")
 	flags.StringVar(&o.RepeatedHour, "repeated-hour", "",
 		"for a local time that happens twice, unless the rows show which is meant: `fail` (the default), rows (by their order), unbroken (also by their neighbours), first or last")

@@ -66,6 +66,7 @@ func TestAClusterThatCannotBeReadLeavesItsChecksToTheUser(t *testing.T) {
 		{"time,Meter,kw\n2027-05-14,m,1.5\n", unauthorized, true, true, "![--label-column Meter] [--respell]"},
 	} {
 		cfg := piped(test.table)
+		cfg.Mapping.Zone = time.UTC
 		cfg.Replace, cfg.NewSeries, cfg.Cluster = test.replace, test.newSeries, failingReads(t, 50*time.Millisecond, test.failure)
 		got, _ := delivered(t, cfg)
 		require(t, got, test.want)

@@ -79,9 +79,9 @@ type importJob struct {
 	inputs  []*input
 	backups []*backup
 	// unmarked are the exports that only the cluster can tell from raw samples.
-	// unmarkedInSpool has the names of such files among those that are spooled.
+	// unmarkedInSpool has those that are spooled, by their names.
 	unmarked        []*unmarkedExport
-	unmarkedInSpool map[string]bool
+	unmarkedInSpool map[string]*unmarkedExport
 	view            clusterView
 	// parts are the exports that hold a range of keys. They have only their names and manifests.
 	parts []files.Verified

@@ -185,14 +185,8 @@ func (j *importJob) spoolJSONLines(ctx context.Context, in *input) error {
 	lines := r.JSONLines()
 	lines.Foreign = true
 	labels := relabeler{labels: j.Mapping.Labels}
-	spool, hasRuns := j.spooler(origin{name: r.Name, isText: true}, lines.Line), false
-	err = r.Visit(ctx, labels.before(func(key series.Key, samples chunk.Samples) error {
-		hasRuns = hasRuns || samples.Len() > 1
-		return spool(key, samples)
-	}))
+	err = r.Visit(ctx, labels.before(j.spooler(origin{name: r.Name, isText: true}, lines.Line)))
 	j.report.Absent += lines.Absent
-	if hasRuns || lines.HasTrailer() { // or it lists single readings, as one does by hand to settle a contested sample
-		j.noteSpooledExport(in, r.Name, labels.keepsSome)
-	}
+	j.noteSpooled(in, &unmarkedExport{name: r.Name, mayBeFeed: !lines.HasTrailer()}, labels.keepsSome)
 	return cmp.Or(err, j.checkComputed(r.Name, r.Computed(), labels.keepsSome))
 }

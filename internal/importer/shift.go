@@ -17,11 +17,13 @@ const (
 	shiftStep, maxShift = 15 * 60 * 1000, 14 * 60 * 60 * 1000
 	// A table is judged by so many of its series, and by so many changes of value in each.
 	maxShiftSeries, maxChanges = 256, 64
+	// summerShift lies between the two offsets of a zone with summer time.
+	summerShift = 60 * 60 * 1000
 	// minShifted changes must agree, since fewer may do so by chance.
 	minShifted = 3
 )
 
-// A shiftCheck finds a correction that is read in another zone than the readings that it corrects.
+// A shiftCheck finds a correction that states another zone than the readings that it corrects.
 //
 // Most values of a corrected file are the saved ones. In the wrong zone they still meet saved times, and so would overwrite
 // their neighbours. But they then agree with the cluster once they are all moved by the same time. Only changes of value
@@ -61,6 +63,7 @@ func (c *shiftCheck) of(table *origin) *tableShifts {
 }
 
 // err asks about the first table that agrees with the cluster mostly, and best, after a move.
+// Where the table spans a change of the clocks, its other season agrees at the next hour.
 func (c *shiftCheck) err() error {
 	for _, t := range c.tables {
 		var best int64
@@ -71,7 +74,8 @@ func (c *shiftCheck) err() error {
 				}
 			}
 		}
-		if agreeing := t.agreeing[best]; best != 0 && agreeing >= minShifted && 2*agreeing >= t.changes {
+		agreeing := t.agreeing[best] + max(t.agreeing[best-summerShift], t.agreeing[best+summerShift])
+		if best != 0 && t.agreeing[best] >= minShifted && 2*agreeing >= t.changes {
 			return askAboutShift(t.table, time.Duration(best)*time.Millisecond)
 		}
 	}

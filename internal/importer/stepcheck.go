@@ -33,24 +33,38 @@ type steppedSeries struct {
 	// between is the time of a saved sample that lies between two steps, if hasBetween is set.
 	between    int64
 	hasBetween bool
+	// lastSaved is the time of the latest saved sample so far. hasSameInterval says that two of those lie one step apart.
+	lastSaved       int64
+	hasSameInterval bool
 }
 
 // checkSteps fails if any of some exports may hold values that were computed from the cluster's. read gives their samples.
 func (j *importJob) checkSteps(ctx context.Context, exports []*unmarkedExport, read func(exportVisitor) error) error {
 	c := &stepCheck{importJob: j, batch: make(map[string][]*steppedSeries)}
 	if err := c.run(ctx, exports, read); fault.Is(err, fault.Unauthorized) || isUnreadable(err) {
-		return askAboutUnmarked(fmt.Sprintf("%s has no manifest, and its times are evenly spaced, so it may hold steps or aggregates; "+
-			"the cluster cannot be read to find out whether it has their samples (%v)", exports[0].name, err))
+		return j.checkStepsUnseen(exports, err)
 	} else if err != nil {
 		return err
 	}
 	for _, export := range exports {
 		// Steps repeat everywhere but where a sample has been deleted since. Raw samples do so only for an idle meter.
-		if export.overlaps && export.repeats > 0 && export.repeats >= export.others {
+		if !export.mayBeFeed && export.overlaps && export.repeats > 0 && export.repeats >= export.others {
 			return askAboutUnmarked(export.name + " has no manifest, and where the cluster has no sample, it mostly only repeats the value before; " +
 				"so it may hold steps, which would count beside the samples that they came from")
 		}
 	}
+	return nil
+}
+
+// checkStepsUnseen is for a cluster that cannot be read.
+func (j *importJob) checkStepsUnseen(exports []*unmarkedExport, cause error) error {
+	for _, export := range exports {
+		if !export.mayBeFeed {
+			return askAboutUnmarked(fmt.Sprintf("%s has no manifest, and its times are evenly spaced, so it may hold steps or aggregates; "+
+				"the cluster cannot be read to find out whether it has their samples (%v)", export.name, cause))
+		}
+	}
+	j.Note("the cluster cannot be read, so the input is not compared with what it holds")
 	return nil
 }
 
@@ -82,7 +96,7 @@ func (c *stepCheck) add(ctx context.Context, export *unmarkedExport, key series.
 	known := c.batch[string(key)]
 	at := slices.IndexFunc(known, func(s *steppedSeries) bool { return s.export == export })
 	if at < 0 {
-		at, known = len(known), append(known, &steppedSeries{export: export})
+		at, known = len(known), append(known, &steppedSeries{export: export, lastSaved: series.MaxTime})
 		c.batch[string(key)] = known
 		c.selection.add(key)
 	}
@@ -116,7 +130,7 @@ func (c *stepCheck) compare(ctx context.Context) error {
 	}
 	for key, known := range c.batch {
 		for _, s := range known {
-			if s.hasBetween && s.equal < s.samples.Len() {
+			if s.hasBetween && s.equal < s.samples.Len() && (!c.Replace || !s.isExcerpt()) {
 				return askAboutUnmarked(fmt.Sprintf("%s has no manifest, and its times are evenly spaced, while the cluster has a sample of %.300v "+
 					"between them, at %s; so it may hold steps or aggregates, which would count beside their samples",
 					s.export.name, series.Key(key), result.FormatTime(s.between)))
@@ -150,20 +164,33 @@ func (s *steppedSeries) match(saved chunk.Samples) {
 	first, _ := slices.BinarySearch(saved.Times, from)
 	for i := first; i < saved.Len() && saved.Times[i] <= to; i++ {
 		t := saved.Times[i]
-		if !s.hasBetween && grid.isCoarse() && !grid.has(t) {
-			s.between, s.hasBetween = t, true
-		}
+		s.lastSaved, s.hasSameInterval = t, s.hasSameInterval || t-s.lastSaved == grid.step
 		if at, ok := slices.BinarySearch(s.samples.Times, t); ok {
 			if s.isSaved[at], s.export.overlaps = true, true; series.Bits(saved.Values[i]) == series.Bits(s.samples.Values[at]) {
 				s.equal++
 			}
+		} else if !s.hasBetween && grid.isBetween(t, s.samples.Times, at) {
+			s.between, s.hasBetween = t, true
 		}
 	}
+}
+
+// isExcerpt reports whether the series is some saved samples that a person has picked from an export, to correct them.
+func (s *steppedSeries) isExcerpt() bool {
+	return s.export.input == nil && !s.export.grid.hasEvenGaps && !slices.Contains(s.isSaved, false)
+}
+
+// repeatsOnly reports whether all the values are v.
+func repeatsOnly(values []float64, v float64) bool {
+	return !slices.ContainsFunc(values, func(other float64) bool { return series.Bits(other) != series.Bits(v) })
 }
 
 // countStretches tells the export of each stretch of samples that the cluster lacks.
 func (s *steppedSeries) countStretches() {
 	values, count := s.samples.Values, s.samples.Len()
+	if s.hasSameInterval && repeatsOnly(values, values[0]) { // a steady series, whose raw samples repeat too
+		return
+	}
 	for start, end := 0, 0; end < count; start = end {
 		for end < count && s.isSaved[end] == s.isSaved[start] {
 			end++
@@ -171,8 +198,7 @@ func (s *steppedSeries) countStretches() {
 		if s.isSaved[start] {
 			continue
 		}
-		before := values[max(start-1, 0)]
-		repeats := !slices.ContainsFunc(values[start:end], func(v float64) bool { return series.Bits(v) != series.Bits(before) })
+		repeats := repeatsOnly(values[start:end], values[max(start-1, 0)])
 		// A series that the cluster lacks throughout tells nothing, unless it ends early, as a look-back at an earlier sample would.
 		switch isNew := start == 0 && end == count; {
 		case repeats && (!isNew || s.samples.Times[count-1] < s.export.grid.last):

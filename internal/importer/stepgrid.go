@@ -13,20 +13,37 @@ type stepGrid struct {
 	// step is 0 while there is only one time.
 	step     int64
 	hasTimes bool
+	// shortest is the least gap between two samples of a series, or 0.
+	shortest int64
+	// hasEvenGaps says that some series has two like gaps in a row.
+	hasEvenGaps bool
 }
+
+// clockChange is the least by which a zone's clocks change.
+const clockChange = 30 * 60 * 1000
+
+// nearly returns the least length of another step of a calendar, which may be a February or a day of 23 hours.
+func nearly(step int64) int64 { return step - step/8 }
 
 func (g *stepGrid) add(times []int64) {
 	if !g.hasTimes {
 		*g = stepGrid{first: times[0], last: times[0], hasTimes: true}
 	}
-	previous := g.first
-	for _, t := range times {
-		if gap := max(t-previous, previous-t); gap != g.step {
+	g.step = gcd(g.step, max(times[0]-g.first, g.first-times[0]))
+	var before int64
+	for i := 1; i < len(times); i++ {
+		gap := max(times[i]-times[i-1], times[i-1]-times[i])
+		if gap == 0 {
+			continue
+		}
+		if gap != g.step {
 			g.step = gcd(g.step, gap)
 		}
-		previous = t
+		g.shortest = min(cmp.Or(g.shortest, gap), gap)
+		g.hasEvenGaps = g.hasEvenGaps || min(gap, before) >= nearly(max(gap, before))
+		before = gap
 	}
-	g.first, g.last = min(g.first, times[0]), max(g.last, previous)
+	g.first, g.last = min(g.first, times[0]), max(g.last, times[len(times)-1])
 }
 
 func gcd(a, b int64) int64 {
@@ -37,16 +54,26 @@ func gcd(a, b int64) int64 {
 }
 
 // mayBeSteps is false for times that have nothing in common.
-func (g *stepGrid) mayBeSteps() bool { return g.hasTimes && g.step != 1 }
+func (g *stepGrid) mayBeSteps() bool { return g.hasTimes && (g.step != 1 || g.shortest == 1) }
 
-// isCoarse is false for times that are only whole seconds, or not even that. Most raw samples have such times.
-func (g *stepGrid) isCoarse() bool { return g.step == 0 || g.step > 1000 }
+// calendarReach is the length of a step that follows a calendar, at the least. Such steps differ, as months do, or days
+// across a change of the clocks, and so their grid is much finer than they are. It is 0 for other times.
+func (g *stepGrid) calendarReach() int64 {
+	if g.step < clockChange || g.shortest <= g.step {
+		return 0
+	}
+	return nearly(g.shortest)
+}
 
 // around returns the times of the samples from which the steps from first to last may have been computed.
 // A lone step is taken for a day, which may have 25 hours.
 func (g *stepGrid) around(first, last int64) (from, to int64) {
-	reach := cmp.Or(g.step, calendar.Day*25/24) - 1
+	reach := max(cmp.Or(g.step, calendar.Day*25/24-1), g.calendarReach())
 	return max(first-reach, series.MinTime), min(last+reach, series.MaxTime)
 }
 
-func (g *stepGrid) has(t int64) bool { return t == g.first || g.step != 0 && (t-g.first)%g.step == 0 }
+// isBetween reports whether t lies between steps, given a series' times and the place among them at which t is missing.
+func (g *stepGrid) isBetween(t int64, times []int64, at int) bool {
+	isOnGrid, reach := t == g.first || g.step != 0 && (t-g.first)%g.step == 0, g.calendarReach()
+	return !isOnGrid || at > 0 && t-times[at-1] < reach || at < len(times) && times[at]-t < reach
+}

@@ -58,14 +58,18 @@ func (j *importJob) spoolRows(ctx context.Context, in *input, r *files.Reader) (
 		return false, err
 	}
 	err = j.spoolSamples(ctx, in, r, rows)
-	if rows.Facts().ListsLabels { // as an export does, whichever program has saved it since
-		j.noteSpooledExport(in, r.Name, rows.KeepsSomeSeries())
+	if facts := rows.Facts(); facts.ListsLabels { // as an export does, whichever program has saved it since
+		j.noteSpooled(in, &unmarkedExport{name: r.Name, mayBeFeed: !facts.HasSeriesID}, rows.KeepsSomeSeries())
 	}
 	return rows.KeepsSomeSeries(), err
 }
 
 func (j *importJob) spoolSamples(ctx context.Context, in *input, r *files.Reader, rows *mapping.Reader) error {
+	lacksZone := func() bool { return j.Replace && rows.AssumesUTC() }
 	defer func() {
+		if lacksZone() { // the notes would say that its times are read as UTC
+			return
+		}
 		for _, note := range rows.Notes() {
 			j.notes.add(r.Name, note)
 		}
@@ -97,6 +101,9 @@ func (j *importJob) spoolSamples(ctx context.Context, in *input, r *files.Reader
 		} else if err != nil {
 			return err
 		}
+		if lacksZone() {
+			return askForZoneOfCorrection()
+		}
 		for _, key := range samples.Keys {
 			if err := checkWritable(key); err != nil {
 				return err
@@ -110,6 +117,16 @@ func (j *importJob) spoolSamples(ctx context.Context, in *input, r *files.Reader
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// askForZoneOfCorrection is for times without a zone that would replace saved values. The cluster does not record the zone
+// in which those were read, and a correction in another one would overwrite their neighbours.
+func askForZoneOfCorrection() error {
+	return &mapping.Question{
+		Reason:  "the times name no zone, and --replace assumes none, since in the wrong one it would overwrite other hours",
+		Choices: []mapping.Choice{{Meaning: "only if the saved readings were imported in UTC, or without --tz", Flags: []string{"--tz", "UTC"}}},
+		Hint:    "Otherwise give the zone that they were imported with, as in --tz Europe/Oslo, or their --mapping.",
+	}
 }
 
 func (j *importJob) noteLeftOut(file, noun, text string) {

@@ -24,6 +24,9 @@ type unmarkedExport struct {
 	grid stepGrid
 	// input is nil if the export is in the spool.
 	input *input
+	// mayBeFeed says that it has neither the trailer nor the column series_id of an export, as when a person or another
+	// program has written it. It is then refused only for evenly spaced times with saved samples between them.
+	mayBeFeed bool
 
 	// overlaps says that the cluster has a sample at some of its times.
 	overlaps bool
@@ -31,20 +34,25 @@ type unmarkedExport struct {
 	repeats, others int
 }
 
+// needsCheck reports whether the times may be a query's steps. One or two times always may, so they count only in an export.
+func (e *unmarkedExport) needsCheck() bool {
+	return e.grid.mayBeSteps() && (!e.mayBeFeed || e.grid.hasEvenGaps)
+}
+
 // isUnmarked reports whether an input that spells out its series must be compared with the cluster, to tell what its values are.
 func (j *importJob) isUnmarked(in *input, keepsSomeSeries bool) bool {
 	return !in.hasManifest && in.computed == "" && keepsSomeSeries && !j.AsRaw
 }
 
-// noteSpooledExport takes a file that has been spooled, and that spells out its series.
-func (j *importJob) noteSpooledExport(in *input, name string, keepsSomeSeries bool) {
+// noteSpooled takes a file that has been spooled, and that spells out its series.
+func (j *importJob) noteSpooled(in *input, export *unmarkedExport, keepsSomeSeries bool) {
 	if !j.isUnmarked(in, keepsSomeSeries) {
 		return
 	}
 	if j.unmarkedInSpool == nil {
-		j.unmarkedInSpool = make(map[string]bool)
+		j.unmarkedInSpool = make(map[string]*unmarkedExport)
 	}
-	j.unmarkedInSpool[name] = true
+	j.unmarkedInSpool[export.name] = export
 }
 
 // An exportVisitor is a files.Visitor for the samples of several exports.
@@ -68,9 +76,7 @@ func (j *importJob) checkUnmarked(ctx context.Context) error {
 	}
 	byFile := make([]*unmarkedExport, len(j.origins))
 	for i, file := range j.origins {
-		if j.unmarkedInSpool[file.name] {
-			byFile[i] = &unmarkedExport{name: file.name}
-		}
+		byFile[i] = j.unmarkedInSpool[file.name]
 	}
 	read := func(visit exportVisitor) error { return j.readSpooled(ctx, byFile, visit) }
 	err := read(func(export *unmarkedExport, _ series.Key, samples chunk.Samples) error {
@@ -78,7 +84,7 @@ func (j *importJob) checkUnmarked(ctx context.Context) error {
 		return nil
 	})
 	for i, export := range byFile {
-		if export != nil && !export.grid.mayBeSteps() {
+		if export != nil && !export.needsCheck() {
 			byFile[i] = nil
 		}
 	}

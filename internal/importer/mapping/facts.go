@@ -3,6 +3,8 @@ package mapping
 import (
 	"slices"
 	"strings"
+
+	"kestrelgrid.example/sluice/internal/format/table"
 )
 
 // Facts are what an import must know about a table to check it against other tables and against the cluster.
@@ -13,6 +15,8 @@ type Facts struct {
 	Unsaved string
 	// ListsLabels says that a column has each series' labels as JSON, as in an export.
 	ListsLabels bool
+	// HasSeriesID says that it also has the column by which an export numbers its series.
+	HasSeriesID bool
 	// Spellings has the other letter cases in which another import may have saved the table's names.
 	Spellings map[Spelling][]string
 	// Read has the names of the labels and readings by their headers, and Unreadable the headers that are left out for their type.
@@ -53,6 +57,7 @@ func (r *Reader) Facts() Facts {
 	f.Unsaved, f.LostName = l.unsaved, l.lostName(isNamed)
 	f.Spellings = l.otherSpellings(isNamed)
 	for _, c := range l.columns {
+		f.HasSeriesID = f.HasSeriesID || f.ListsLabels && strings.EqualFold(c.header, table.SeriesID)
 		if c.role.isLabel() || c.role == Reading {
 			f.Read[c.header] = c.name
 		} else if c.unreadable && !c.stated {

@@ -273,11 +273,14 @@ func (r *Reader) HasClocks() bool {
 	return r.layout.slots == nil && (!r.layout.times.isUnix || r.layout.times.clock != nil)
 }
 
+// AssumesUTC reports whether some time so far has no offset, and no zone that a flag, a mapping or its header states.
+func (r *Reader) AssumesUTC() bool { return r.counts.LocalTimes > 0 && r.layout.Zone == nil }
+
 // Notes tells what the rows so far were taken to mean, where a person might have meant otherwise.
 func (r *Reader) Notes() []string {
 	notes := r.layout.describe()
 	switch {
-	case r.counts.LocalTimes > 0 && r.layout.Zone == nil:
+	case r.AssumesUTC():
 		notes = append(notes, "times without a zone are read as UTC; --tz names another zone")
 	case r.counts.LocalTimes == 0 && r.counts.Rows > 0 && r.layout.Zone != nil:
 		notes = append(notes, "every time is in a zone of its own, so --tz changes nothing")

@@ -109,7 +109,7 @@ func writeInputs(t *testing.T, dir string) {
 	for name, text := range map[string]string{
 		"meters.csv":  meters,
 		"north.csv":   tables[3].Text,
-		"revised.csv": "date;time;feeder;kw\n" + yesterday + ";09:30;f1;42,5\n",
+		"revised.csv": "date;time;feeder;kw\n" + yesterday + ";10:30;f1;42,5\n",
 	} {
 		check(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o666))
 	}

@@ -359,25 +359,122 @@ func TestACorrectionInTheWrongZoneOverwritesNothing(t *testing.T) {
 	}
 	right := func(hour int) int { return hour * hour % 17 }
 	c.Sluice("import", "--tz", "Europe/Oslo", day(func(hour int) int { return map[bool]int{true: 9999, false: right(hour)}[hour == 12] })).Succeeded()
-	for flags, shift := range map[string]string{"": "1h0m0s earlier", "--new-series": "1h0m0s earlier", "--tz Asia/Tokyo": "8h0m0s later"} {
+	for flags, shift := range map[string]string{"--tz UTC": "1h0m0s earlier", "--tz UTC --new-series": "1h0m0s earlier", "--tz Asia/Tokyo": "8h0m0s later"} {
 		c.Sluice("import", append(strings.Fields(flags), "--replace", day(right))...).Exited(1, shift, "--allow-shift", "\n0 samples saved")
 	}
 	c.Sluice("import", "--replace", "--tz", "Europe/Oslo", day(right)).Succeeded()
 	c.Sluice("import", "--replace", "--tz", "Europe/Oslo", day(func(int) int { return 0 })).Succeeded()
 	c.Sluice("import", "--replace", "--tz", "Europe/Oslo", day(right)).Succeeded()
-	c.Sluice("import", "--replace", "--allow-shift", day(right)).Succeeded()
+	c.Sluice("import", "--replace", "--tz", "UTC", "--allow-shift", day(right)).Succeeded()
+}
+
+func TestACorrectionInTheWrongZoneIsFoundAcrossSummerTime(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	// Each season has under half of the readings, once the wrong ones in the middle are left out.
+	days := func(wrong bool) string {
+		table := "time,meter,kw"
+		for i, date := range []string{"2026-01-15", "2026-01-16", "2026-03-01", "2026-06-15", "2026-06-16"} {
+			for hour := 8; hour < 20; hour++ {
+				value := 100*i + hour
+				if wrong && i == 2 {
+					value = 9999
+				}
+				table += fmt.Sprintf("|%s %02d:00,m,%d.5", date, hour, value)
+			}
+		}
+		return sheet(t, table)
+	}
+	c.Sluice("import", "--tz", "Europe/Oslo", days(true)).Succeeded()
+	c.Sluice("import", "--replace", "--tz", "UTC", days(false)).Exited(1, "--allow-shift", "\n0 samples saved")
+	c.Sluice("import", "--replace", "--tz", "Europe/Oslo", days(false)).Succeeded()
+}
+
+func TestALoneCorrectedReadingNeedsItsZone(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	c.Sluice("import", "--tz", "Europe/Oslo", sheet(t, "time,meter,kw|2027-01-03 10:00,m,9999.5|2027-01-03 11:00,m,2.5")).Succeeded()
+	const local = "time,meter,kw|2027-01-03 10:00,m,1.5"
+	for _, table := range []string{local, "date,meter,10:00|2027-01-03,m,1.5", "labels,timestamp,value|" + kwOfM + ",2027-01-03 10:00,1.5"} {
+		c.Sluice("import", "--replace", "--new-series", "--allow-shift", sheet(t, table)).Exited(1, "name no zone", "\n0 samples saved")
+	}
+	c.Sluice("import", "--replace", "--tz", "Europe/Oslo", sheet(t, local)).Succeeded()
+	for _, table := range []string{"time,meter,kw|2027-01-03 10:00:00+01:00,m,1.5", "time_utc,meter,kw|2027-01-03 09:00,m,1.5", "time,meter,kw|1798966800,m,1.5"} {
+		c.Sluice("import", "--replace", sheet(t, table)).Succeeded()
+	}
+	if got := c.Sluice("export", "--match", "kw", "--all-time", "--format", "ndjson").Succeeded().Stdout; !strings.Contains(got, "[1.5,2.5]") {
+		t.Errorf("the cluster holds %s", got)
+	}
 }
 
 func TestALoneCorrectedReadingInTheWrongZoneOverwritesNothing(t *testing.T) {
 	t.Parallel()
 	c := up(t, 1)
 	c.Sluice("import", "--tz", "Europe/Oslo", sheet(t, "time,meter,kw|2027-01-03 10:00,m,9999.5|2027-01-03 11:00,m,2.5")).Succeeded()
-	isSaved := c.Sluice("import", "--replace", sheet(t, "time,meter,kw|2027-01-03 10:00,m,1.5")).Status == 0
+	isSaved := c.Sluice("import", "--replace", "--tz", "UTC", sheet(t, "time,meter,kw|2027-01-03 10:00,m,1.5")).Status == 0
 	knownbug.Expect(t, "overwrites its neighbour", func(t *testing.T) {
 		if isSaved {
 			t.Error("the correction overwrites its neighbour")
 		}
 	})
+}
+
+// kwOfM is a cell of the column labels.
+const kwOfM = `"{""__name__"":""kw"",""meter"":""m""}"`
+
+func TestAFewRowsWithLabelsNeedNoFlag(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	c.Sluice("import", sheet(t, quarterHours)).Succeeded()
+	c.Sluice("import", sheet(t, "labels,timestamp,value|"+kwOfM+",T2,5")).Succeeded()
+	c.Sluice("import", "--replace", sheet(t, "labels,timestamp,value|"+kwOfM+",T1,7.5")).Succeeded()
+	const exported = "labels,timestamp,value,stale,series_id|" + kwOfM
+	c.Sluice("import", "--replace", sheet(t, exported+",T2,8.5,false,0")).Succeeded()
+	c.Sluice("import", "--replace", sheet(t, exported+",2027-01-03T00:00:00Z,99,false,0")).Exited(1, "between them")
+	const line = `{"metric":{"__name__":"kw","meter":"m"},"timestamps":[1798971300000,1798974900000],"values":[9.5,10.5]}`
+	c.Sluice("import", "--replace", "--unchecked", sheet(t, line)).Succeeded()
+	const want = "[7.5,9.5,3.5,4.5,8.5,10.5,6.5]"
+	if got := c.Sluice("export", "--match", "kw", "--all-time", "--format", "ndjson").Succeeded().Stdout; !strings.Contains(got, want) {
+		t.Errorf("the cluster holds %s, want %s", got, want)
+	}
+}
+
+func TestCalendarStepsAndSecondsStayOut(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	table := "time,meter,kw|2027-01-03 10:00:00.137,m,1.5|2027-01-03 10:00:15.137,m,2.5|2027-01-03 10:00:30.137,m,3.5"
+	for _, date := range []string{"01-15", "02-15", "03-28", "03-29", "03-30", "04-15"} {
+		table += "|2026-" + date + " 06:00,m,1.5"
+	}
+	c.Sluice("import", "--tz", "UTC", sheet(t, table)).Succeeded()
+	for _, flags := range []string{
+		"--start 2026-01-01 --end 2026-04-30 --step 1mo --agg sum --tz Europe/Oslo",
+		"--start 2026-03-28 --end 2026-03-31 --step 1d --agg sum --tz Europe/Oslo",
+		"--day 2027-01-03 --step 1s",
+	} {
+		export := c.Sluice("export", strings.Fields("--match kw --format csv "+flags)...).Succeeded().Stdout
+		_, rows, _ := strings.Cut(export, "\n")
+		for _, lastColumn := range []string{"series_id", "note"} {
+			path := filepath.Join(t.TempDir(), "copy.csv")
+			check(t, os.WriteFile(path, []byte("labels,timestamp,value,stale,"+lastColumn+"\n"+rows), 0o666))
+			c.Sluice("import", path).Exited(1, "between them", "\n0 samples saved")
+		}
+	}
+}
+
+func TestSteadyPiecesMayShareTheirBorders(t *testing.T) {
+	t.Parallel()
+	c, other := up(t, 1), up(t, 1)
+	table := "time,closed"
+	for minute := range 31 {
+		table += fmt.Sprintf("|2027-01-03 10:%02d,1", minute)
+	}
+	c.Sluice("import", sheet(t, table)).Succeeded()
+	for _, span := range []string{"00:00Z --end 2027-01-03T10:10", "20:00Z --end 2027-01-03T10:25", "25:00Z --end 2027-01-03T10:30", "10:00Z --end 2027-01-03T10:20"} {
+		export := c.Sluice("export", strings.Fields("--match closed --start 2027-01-03T10:"+span+":00Z")...).Succeeded().Stdout
+		other.Sluice("import", sheet(t, export)).Succeeded()
+	}
+	other.Sluice("import", exportAsLastRelease(t, c, "--match closed --step 20s --day 2027-01-03")).Exited(1, "only repeats")
 }
 
 func TestASteadySeriesIsCopiedPieceByPieceWithoutAFlag(t *testing.T) {
@@ -388,7 +485,7 @@ func TestASteadySeriesIsCopiedPieceByPieceWithoutAFlag(t *testing.T) {
 		closed.Timestamps, closed.Values = append(closed.Timestamps, 1798970400000+minute*60_000), append(closed.Values, 1)
 	}
 	check(t, connect(t, c).Write(t.Context(), closed))
-	for _, span := range [][2]string{{"00", "09"}, {"10", "19"}, {"40", "59"}, {"25", "30"}, {"20", "24"}, {"31", "39"}, {"00", "59"}} {
+	for _, span := range [][2]string{{"00", "09"}, {"10", "19"}, {"40", "59"}, {"25", "30"}, {"00", "59"}} {
 		piped := e2e.Command(t, "import", "--server", other.URL, "-")
 		piped.Stdin = strings.NewReader(c.Sluice("export", "--match", "closed",
 			"--start", "2027-01-03T10:"+span[0]+":00Z", "--end", "2027-01-03T10:"+span[1]+":00Z").Succeeded().Stdout)

@@ -73,7 +73,7 @@ func (f *feed) hourColumns() {
 	}
 	send(0, 1, 24, flags, "--clock-column")
 	from, day := oneOf(f, 1, 24, 1+f.IntN(24)), f.IntN(2)
-	send(day, from, min(from+f.IntN(3), 24), flags+[]string{"--replace", ""}[day], "--clock-column")
+	send(day, from, min(from+f.IntN(3), 24), flags+[]string{"--replace --tz UTC", ""}[day], "--clock-column")
 	if part := f.files[1]; f.IntN(4) == 0 {
 		part.text, part.answer = strings.Replace(part.text, "\n", ",was\n", 1)+",1.5", "--drop-label was"
 	}
@@ -96,7 +96,7 @@ func (f *feed) periodColumns() {
 	counting := []string{"--periods-from-zero", ""}[first]
 	send(0, 5, "", counting)
 	from := 1 + f.IntN(3)
-	send(from, from+1, "--replace "+counting, "--drop-label column")
+	send(from, from+1, "--replace --tz UTC "+counting, "--drop-label column")
 }
 
 // ranges cuts two days into ranges, and then corrects one of them, on one day or both.
@@ -114,7 +114,7 @@ func (f *feed) ranges() {
 	}
 	send(2, starts, "", "")
 	at := f.IntN(3)
-	send(1+f.IntN(2), starts[at:at+2], "--replace", "--after-dash end")
+	send(1+f.IntN(2), starts[at:at+2], "--replace --tz UTC", "--after-dash end")
 }
 
 // outage has a column for each place, and on the second day a word in place of some readings.

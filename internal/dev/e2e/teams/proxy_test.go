@@ -116,7 +116,7 @@ func TestBehindAProxyImportComparesTheSeriesThatItWrites(t *testing.T) {
 	if got := r.everything(); got != want {
 		t.Errorf("refused imports leave\n%s\nwant\n%s", got, want)
 	}
-	load("time,kw\n2026-01-01 10:00,2.5\n", "--replace").Succeeded()
+	load("time,kw\n2026-01-01 10:00,2.5\n", "--replace", "--tz", "UTC").Succeeded()
 }
 
 func TestATokenOfManySelectorsImportsManySeries(t *testing.T) {
@@ -136,8 +136,14 @@ func TestATokenOfManySelectorsImportsManySeries(t *testing.T) {
 func TestATokenThatCannotReadLetsNoUnmarkedExportPass(t *testing.T) {
 	r := up(t)
 	secret := r.add("feed", "write")
-	copied := r.table("labels,timestamp,value\n" + `"{""__name__"":""kw""}",2026-01-01T10:00:00Z,1` + "\n")
+	const labels = `"{""__name__"":""kw""}",`
+	copied := r.table("labels,timestamp,value,stale,series_id\n" + labels + "2026-01-01T10:00:00Z,1,false,0\n")
 	r.as(secret, "import", copied).Exited(1, "cannot be read", "--as-raw")
 	r.as(secret, "import", "--as-raw", copied).Succeeded()
+	feed := "labels,timestamp,value\n"
+	for hour := range 3 {
+		feed += fmt.Sprintf("%s2026-01-02T1%d:00:00Z,1\n", labels, hour)
+	}
+	r.as(secret, "import", r.table(feed)).Succeeded()
 	r.as(secret, "import", r.table("time,kw\n2026-01-01 11:00,1.5\n")).Succeeded()
 }
