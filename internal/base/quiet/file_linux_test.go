@@ -2,6 +2,7 @@ package quiet
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -10,6 +11,17 @@ import (
 
 	"golang.org/x/sys/unix"
 )
+
+// needCachedReads skips the test, or fails it in CI, unless the kernel has both of the calls that ReadCached makes.
+func needCachedReads(t *testing.T, file *os.File) {
+	statErr := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{Len: 1}, new(unix.Cachestat_t), 0)
+	_, readErr := unix.Preadv2(int(file.Fd()), [][]byte{{0}}, 0, unix.RWF_NOWAIT)
+	if err := errors.Join(statErr, readErr); err != nil && os.Getenv("CI") == "" {
+		t.Skip("this kernel or file system has no cachestat, or no RWF_NOWAIT:", err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+}
 
 func TestOnlyWhatIsCachedIsRead(t *testing.T) {
 	content, path := make([]byte, 1<<20+100), filepath.Join(t.TempDir(), "file")
@@ -22,6 +34,7 @@ func TestOnlyWhatIsCachedIsRead(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer file.Close()
+	needCachedReads(t, file)
 	raw, err := file.SyscallConn()
 	if err != nil {
 		t.Fatal(err)
@@ -34,10 +47,7 @@ func TestOnlyWhatIsCachedIsRead(t *testing.T) {
 	notePoll()
 	polled.Store(int64(time.Hour))
 	defer notePoll()
-	if !cached.ReadCached(got, 0) {
-		t.Skip("this kernel or file system has no cachestat, or no RWF_NOWAIT")
-	}
-	for _, offset := range []int{1, 4095, 4096, 500_000, len(content) - len(got)} {
+	for _, offset := range []int{0, 1, 4095, 4096, 500_000, len(content) - len(got)} {
 		if !cached.ReadCached(got, int64(offset)) || !bytes.Equal(got, content[offset:][:len(got)]) {
 			t.Errorf("the bytes at %d are wrong, or were not read", offset)
 		}
