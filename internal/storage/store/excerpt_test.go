@@ -264,8 +264,18 @@ func TestAJobOfMostSeriesKeepsOnlySummariesAndAnEdge(t *testing.T) {
 		samples, _ := n.read(shortNight, "*")
 		check(n, compare(got, want))
 		check(n, compare(samples, want))
-		if stats := n.Stats(); witness.bytes() > cut.bytes()/10 || stats.ExcerptBytes > stats.DiskBytes/20 {
-			n.Errorf("the witness reads %d bytes, and before %d; the store has %+v", witness.bytes(), cut.bytes(), stats)
+		if witness.bytes() > cut.bytes()/10 {
+			n.Errorf("the witness reads %d bytes, and before %d", witness.bytes(), cut.bytes())
+		}
+		var edges int64
+		for _, e := range n.versions.Current().Excerpts {
+			if e.Form == version.Edge {
+				edges += e.Bytes()
+			}
+		}
+		// The edge has two of the 72 hours, and its own index.
+		if stats := n.Stats(); edges > stats.DiskBytes/30 || stats.ExcerptBytes-edges > stats.DiskBytes/60 {
+			n.Errorf("beside %d bytes, the edge takes %d and the summaries %d", stats.DiskBytes, edges, stats.ExcerptBytes-edges)
 		}
 	})
 }
