@@ -123,6 +123,9 @@ func TestUnevenMachinesWasteLittleOnRivals(t *testing.T) {
 		mean, waste = mean+ratio/nights, waste+wasted/nights
 	}
 	t.Logf("%.2f times the floor; %.1f%% wasted", mean, 100*waste)
+	if mean > 1.95 { // needless rivals once made it 1.97
+		t.Errorf("the nights take %.2f times their floor, want at most 1.95", mean)
+	}
 	if waste > 0.015 {
 		t.Errorf("%.1f%% of the attempts' seconds are wasted, want at most 1.5%%", 100*waste)
 	}
