@@ -168,6 +168,22 @@ func TestTelegrafLosesNothing(t *testing.T) {
 	}
 }
 
+// Telegraf drops a whole batch that gets 400, so the rest of that batch must be saved by then.
+func TestASecondValueInTelegrafsBatchCostsNoOtherSample(t *testing.T) {
+	e2e.Tool(t, "telegraf")
+	r, path := up(t), filepath.Join(t.TempDir(), "readings")
+	first := time.Now().Add(-time.Minute)
+	readings := fmt.Sprintf("meter,id=m0 kw=1i %d\nmeter,id=m0 kw=1000i %[1]d\n", first.UnixNano())
+	for i := range meters {
+		readings += fmt.Sprintf("meter,id=m%d kw=2i %d\n", i, first.Add(time.Second).UnixNano())
+	}
+	r.must(os.WriteFile(path, []byte(readings), 0o600))
+	// Only a full batch is flushed within the hour.
+	r.run("telegraf", fmt.Sprintf("[agent]\nflush_interval = '1h'\nmetric_batch_size = %d\nomit_hostname = true\n"+
+		"[[inputs.tail]]\nfiles = [%q]\ninitial_read_offset = 'beginning'\n%s", meters+2, path, r.manual("toml")))
+	r.await("sum(sum_over_time(meter_kw[1h]))", 1+2*meters)
+}
+
 // exportThroughFailures gives each meter a resource of its own, which only meter.id tells from the others.
 func (r rig) exportThroughFailures(exporter *otlpmetrichttp.Exporter) {
 	r.throughFailures(`grid_power_watts{job="scada",meter_id!="",host_name=""}`, func(round int, at time.Time) (err error) {
