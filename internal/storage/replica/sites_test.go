@@ -18,19 +18,24 @@ const maxSitePause = 3 * time.Second
 
 func TestTheFirstSiteThatIsUpLeads(t *testing.T) {
 	long.Only(t)
-	inRegion(t, options{lacksNotaries: true}, 4, func(r *region) {
-		time.Sleep(5 * time.Second)
-		if wait := r.medianWait(0); wait >= 2*siteTrips["xy"] {
-			r.t.Errorf("a write in the lead site takes %v, which is two round trips", wait)
-		}
-		powerOn := r.powerOff("x")
-		r.awaitLeadIn("y")
-		time.Sleep(10 * time.Second)
-		r.requirePauses("x is off", maxSitePause, "x")
-		powerOn()
-		r.awaitLeadIn("x")
-		r.requirePauses("x returns", time.Second, "x")
-	})
+	for name, o := range map[string]options{"with notaries": {}, "without them": {lacksNotaries: true}} {
+		t.Run(name, func(t *testing.T) {
+			inRegion(t, o, 4, func(r *region) {
+				time.Sleep(5 * time.Second)
+				wait := r.medianWait(0)
+				if r.t.Log("a write in the lead site takes", wait); wait >= 2*siteTrips["xy"] {
+					r.t.Error("that is two round trips")
+				}
+				powerOn := r.powerOff("x")
+				r.awaitLeadIn("y")
+				time.Sleep(10 * time.Second)
+				r.requirePauses("x is off", maxSitePause, "x")
+				powerOn()
+				r.awaitLeadIn("x")
+				r.requirePauses("x returns", time.Second, "x")
+			})
+		})
+	}
 }
 
 // The site that leads the map returns from a power cut, and a second site dies after the gap.
