@@ -1,6 +1,6 @@
 # A copy of a cluster loses its archived days
 
-**Class:** loss. **State:** fixed. A copy of which Sluice is never told is outside the [guarantees](../../docs/guarantees.md).
+**Class:** loss. **State:** open for a copy of which Sluice is never told, and otherwise fixed.
 
 **Found by** the model that wrote the archive.
 
@@ -34,4 +34,4 @@ Once the series that the original has deleted are deleted in the copy too, all o
 
 One old disk is no such copy: its peers mend it. A return of all disks to old snapshots is one.
 
-**Test.** `TestACopyOfAFolderKeepsItsDaysFromItsFirstStart`, `TestACopyOnAShelfKeepsItsDaysUntilItsHoldIsReleased` and `TestACopyWithoutAHoldFailsExplicitlyAndLosesOnlyWhatHasChanged`, in `internal/dev/e2e/bucket`.
+**Test.** `TestACopyOfAFolderKeepsItsDaysFromItsFirstStart`, `TestACopyOnAShelfKeepsItsDaysUntilItsHoldIsReleased` and `TestACopyWithoutAHoldFailsExplicitlyAndLosesOnlyWhatHasChanged`, in `internal/dev/e2e/bucket`. `TestACopyThatWasNeverStartedKeepsItsDays` is expected to fail.

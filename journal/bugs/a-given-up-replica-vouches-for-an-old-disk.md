@@ -1,6 +1,6 @@
 # A given-up replica vouches for an old disk
 
-**Class:** wrong answer. **State:** closed: fixed in part, and the rest is [an assumption](../what-no-protocol-can-end.md).
+**Class:** wrong answer. **State:** open in part. [The guarantees assume](../what-no-protocol-can-end.md) that it does not happen.
 
 **Found by** a model that read a comment in the random walks, which had left the case out.
 
@@ -17,4 +17,4 @@ The rest cannot be ended. If A and B reach nobody who knows better, they are exa
 The manual first advised stopping a node before giving it up. A design review (a model) showed that this is not enough: B may start again later, beside A on its old disk.
 So a given-up disk counts as bad until its node is ready again or off for good, and no other disk may be restored or emptied until then.
 
-**Test.** `TestAGivenUpDiskAndAnOldOneAnswerOnlyUntilTheyAreReached` in `internal/storage/replica` has both schedules, and shows how they end. `TestAnOldDiskDoesNoHarmOnceTheGivenUpNodeIsReadyAgain` follows the advice. `TestAGivenUpReplicaVouchesInVainBesideTheThird` and `TestAGivenUpReplicaVouchesInVainBesideARoot` have the part that is fixed.
+**Test.** `TestAGivenUpDiskAndAnOldOneAnswerOnlyUntilTheyAreReached` in `internal/storage/replica` has both schedules, and shows how they end. `TestAnOldDiskDoesNoHarmOnceTheGivenUpNodeIsReadyAgain` follows the advice. `TestAGivenUpReplicaVouchesInVainBesideTheThird` and `TestAGivenUpReplicaVouchesInVainBesideARoot` have the part that is fixed. `TestAGivenUpReplicaVouchesForNoOldDisk` is expected to fail, and so is `TestAReplicaThatWasGivenUpVouchesForNoOther` in `raft`.

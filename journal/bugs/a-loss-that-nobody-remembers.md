@@ -1,6 +1,6 @@
 # A loss that no disk and no query server remembers goes unnoticed
 
-**Class:** loss. **State:** fixed.
+**Class:** loss. **State:** open while the confirming server is away, and otherwise fixed. [The guarantees assume](../what-no-protocol-can-end.md) that it does not happen.
 
 **Found by** a model that listed what the manual and the journal admit.
 
@@ -13,4 +13,4 @@ A server now [records every write](../recording-every-write.md) before it confir
 
 Other servers still answer while the one that knows is away, and a loss passes if that server's disk is lost too. Both take two bad disks in one shard, and [no protocol can end them](../what-no-protocol-can-end.md).
 
-**Test.** `TestALossOnTwoDisksIsNoticedAfterTheServersRestart` and `TestALossStopsTheShardOnceTheServerThatKnowsOfItReturns` in `internal/storage/replica`, with mutants.
+**Test.** `TestALossOnTwoDisksIsNoticedAfterTheServersRestart` and `TestALossStopsTheShardOnceTheServerThatKnowsOfItReturns` in `internal/storage/replica`, with mutants. `TestTwoOldDisksAnswerNothingWhileTheServerThatKnowsIsAway` is expected to fail. So is `TestAReplicaAndItsNotaryOnOldDisksAnswerNothingWithoutAWrite`, where the second old disk is a notary's.

@@ -1,6 +1,6 @@
 # A named edit can cut a ticketed one short
 
-**Class:** outage. **State:** closed as stated behaviour.
+**Class:** outage. **State:** open.
 
 **Found by** an independent tester (a model).
 
@@ -10,4 +10,4 @@
 
 **Fix.** None: the error is explicit, nothing is lost, and [the manual](../../docs/deleting.md#tickets) says so. To go on could undo a confirmed correction, and 428 would say that nothing was changed. The lease would put every request of an import in one line. The edit could leave out just the samples that the other has changed, but a store remembers only their series and span of time.
 
-**Test.** `TestATicketedEditThatANamedOneOvertakesFailsAndSparesIt`.
+**Test.** `TestATicketedEditThatANamedOneOvertakesFailsAndSparesIt`. `TestATicketedEditThatANamedOneOvertakesIsSavedWholeOrNotAtAll` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Fix.** None. The leader would have to sync its commit before it confirms a write, which adds a third sync in a row to each. The simulation's check stays, so it could fail by this. It has so far only failed by [a fenced replica's tail](a-fenced-replicas-tail-was-kept-for-nothing.md).
 
-**Test.** `TestTheEndOfALeadersLogIsNotKeptAfterItsDiskWasReplaced` is expected to fail.
+**Test.** `TestTheEndOfALeadersLogIsNotKeptAfterItsDiskWasReplaced` and `TestAnOldDiskIsNotKeptForForgottenLeaps` are expected to fail.

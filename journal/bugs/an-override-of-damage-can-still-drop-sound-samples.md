@@ -1,6 +1,6 @@
 # An override of damage can still drop or change sound samples
 
-**Class:** loss. **State:** closed. The refused values are fixed, and the rest is an assumption of the guarantees.
+**Class:** loss. **State:** open where an entry of the log is lost. The refused values are fixed.
 
 **Found by** the model that fixed the rest.
 
@@ -18,4 +18,4 @@
 
 The losses stay. They follow an override of damage, which reads warn of until an operator acknowledges it.
 
-**Test.** `TestASalvageSavesNoUnrecordedRefusalInALostChunk`. `TestAnOverrideOfDamageLosesTheWritesAndEditsOfLostEntries` asserts what is lost.
+**Test.** `TestASalvageSavesNoUnrecordedRefusalInALostChunk`. `TestAnOverrideOfDamageChangesOnlyWhatLostEntriesTouched` bounds the loss. `TestAnOverrideOfDamageShowsNoReplacedOrDeletedValue` and `TestAnOverrideOfDamageKeepsTheSamplesOfASoundEntry` are expected to fail.

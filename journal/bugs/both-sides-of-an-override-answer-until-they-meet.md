@@ -1,6 +1,6 @@
 # Both sides of an override answer until they meet
 
-**Class:** wrong answer. **State:** closed: it is [an assumption](../what-no-protocol-can-end.md).
+**Class:** wrong answer. **State:** open. [The guarantees assume](../what-no-protocol-can-end.md) that it does not happen.
 
 **Found by** the model that fixed the bugs around it, by reading.
 
@@ -10,4 +10,4 @@
 
 **Fix.** None is possible while an override may go on without a quorum. Stop the nodes that are given up.
 
-**Test.** `TestVotersHaltWhenTheyHearThatAnOverrideServesTheirShardElsewhere` in `internal/storage/replica` shows both sides answering, and then the halt.
+**Test.** `TestVotersHaltWhenTheyHearThatAnOverrideServesTheirShardElsewhere` in `internal/storage/replica` shows the halt. `TestVotersThatAnOverrideTookForDeadStopAnswering` is expected to fail.

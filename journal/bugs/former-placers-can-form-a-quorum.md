@@ -1,6 +1,6 @@
 # Former placers can form a quorum
 
-**Class:** wrong answer. **State:** closed: fixed in part, and the rest is [an assumption](../what-no-protocol-can-end.md).
+**Class:** wrong answer. **State:** open in part. [The guarantees assume](../what-no-protocol-can-end.md) that it does not happen.
 
 **Found by** a model that read the code.
 
@@ -25,4 +25,4 @@ No recorded fact can help, since it would be on the other side of the cut. Three
 
 A later attempt to break that argument found [a case with one bad disk at a time](retired-placers-kept-their-old-copies.md), which is fixed.
 
-**Test.** `TestMembersThatAForcedRoundLeftOutYieldOnceTheyAreReached` and `TestRetiredMembersOnTwoOldDisksStopBothLinesOnceTheyAreReached` in `internal/storage/placer/register` show how the two cases end. `TestRetiredMembersWithOneBadDiskFormNoQuorum` shows that the second needs two bad disks. `TestFormerPlacersThatAreCutOffWaitForMostNodes` has the part that is fixed.
+**Test.** `TestMembersThatAForcedRoundLeftOutYieldOnceTheyAreReached` and `TestRetiredMembersOnTwoOldDisksStopBothLinesOnceTheyAreReached` in `internal/storage/placer/register` show how the two cases end. `TestRetiredMembersWithOneBadDiskFormNoQuorum` shows that the second needs two bad disks. `TestFormerPlacersThatAreCutOffWaitForMostNodes` has the part that is fixed. `TestMembersThatAForcedRoundLeftOutFormNoQuorum` and `TestRetiredMembersOnOldDisksFormNoQuorum` are expected to fail.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -55,21 +56,23 @@ func (s *shard) allButAAndB() []*topology.Node {
 	return append(slices.Clone(s.topology.Tier(1)), s.machines[C].node)
 }
 
-// servesWithoutY reports whether a reader of A and B misses y at some time within a minute.
-func (s *shard) servesWithoutY() bool {
+// servesWithout reports whether a reader of A and B misses a sample at some time within a minute.
+func (s *shard) servesWithout(p point) bool {
 	for range 6000 {
 		time.Sleep(10 * time.Millisecond)
-		if a, b := s.read(A, 0), s.read(B, 0); a != nil && b != nil && mayUnite(A, B, a.standing, b.standing) && a.values[y]+b.values[y] == 0 {
+		if a, b := s.read(A, 0), s.read(B, 0); a != nil && b != nil && mayUnite(A, B, a.standing, b.standing) && a.values[p]+b.values[p] == 0 {
 			return true
 		}
 	}
 	return false
 }
 
+const servesEndedHistory = "A and B serve an ended history"
+
 func (s *shard) requireNoAnswerWithoutY() {
 	s.t.Helper()
-	if s.servesWithoutY() {
-		s.t.Fatal("A and B serve an ended history")
+	if s.servesWithout(y) {
+		s.t.Fatal(servesEndedHistory)
 	}
 }
 
@@ -85,12 +88,26 @@ func eachWayToLoseB(t *testing.T, o options, test func(s *shard, diskOfA *vfs.Me
 }
 
 // These are two bad disks, and stopping B before the override does not help. A and B cannot tell their state from a power cut
-// beside a dead C, so they go on. Once they reach the others they must stop that, and y must not be lost.
+// beside a dead C, so they go on.
+func TestAGivenUpReplicaVouchesForNoOldDisk(t *testing.T) {
+	long.Only(t)
+	for name, loseB := range waysToLoseB() {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, servesEndedHistory, func(t *testing.T) {
+				inShard(t, options{hasThreeMachines: true, writersRecord: true}, func(s *shard) {
+					s.startWithoutReaching(s.goOnWithoutB(loseB), s.allButAAndB()...)
+					s.requireNoAnswerWithoutY()
+				})
+			})
+		})
+	}
+}
+
+// Whatever A and B have done alone, they must not answer without y once they reach the others, and y must not be lost.
 func TestAGivenUpDiskAndAnOldOneAnswerOnlyUntilTheyAreReached(t *testing.T) {
 	eachWayToLoseB(t, options{hasThreeMachines: true, writersRecord: true}, func(s *shard, diskOfA *vfs.MemFS) {
-		if s.startWithoutReaching(diskOfA, s.allButAAndB()...); !s.servesWithoutY() {
-			s.t.Fatal("A and B do not go on alone, so the test does not reach its case")
-		}
+		s.startWithoutReaching(diskOfA, s.allButAAndB()...)
+		s.servesWithout(y) // which waits until they go on alone, if they do
 		s.healAll()
 		time.Sleep(time.Minute)
 		s.requireNoAnswerWithoutY()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/continuity"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
@@ -127,14 +128,30 @@ func TestAnOldDiskIsRefilledAfterManyRestarts(t *testing.T) {
 	})
 }
 
-// A disk with lost writes from between two remembered leaps would look just the same.
+// returnBehindForgottenLeaps gives C its first disk, when its peers no longer know all the terms since.
+func (s *story) returnBehindForgottenLeaps() {
+	s.restartAll(len(raft.FewLeaps{}))
+	s.forgetLeaps()
+	s.restore(C, s.first[C])
+}
+
+func TestAnOldDiskIsNotKeptForForgottenLeaps(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	knownbug.Expect(t, "C has set its store aside: true", func(t *testing.T) {
+		inStory(t, options{limits: tinyLimits}, func(s *story) {
+			s.returnBehindForgottenLeaps()
+			s.finish(raft.None)
+		})
+	})
+}
+
+// While the peers cannot tell, the disk must be kept: one with lost writes from between two remembered leaps looks just the same.
 func TestAnOldDiskIsKeptIfItsPeersHaveForgottenTheLeapsSince(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
-		s.restartAll(len(raft.FewLeaps{}))
-		s.forgetLeaps()
-		s.restore(C, s.first[C])
+		s.returnBehindForgottenLeaps()
 		s.finish(C)
 	})
 }

@@ -217,3 +217,31 @@ func TestAReplicaWithNotariesRestartsWithoutTheMap(t *testing.T) {
 		})
 	})
 }
+
+// Site x leads and dies. Shard 0's last writes are only there and in y, where the replica and the one notary that has heard of
+// them go back. No root remembers the writes.
+func TestAReplicaAndItsNotaryOnOldDisksAnswerNothingWithoutAWrite(t *testing.T) {
+	long.Only(t)
+	knownbug.Expect(t, "saved samples", func(t *testing.T) {
+		inRegion(t, options{}, 1, func(r *region) {
+			r.forgetLastSaved()
+			replica := r.replicaIn("y")
+			notary := r.notaryOf(replica)
+			other := r.live(replica).notaries.Names()[1]
+			mend := r.impose(false, func(r route) bool { return linkOf(r) == "xz" || r.to.Name == other })
+			time.Sleep(200 * time.Millisecond)
+			oldReplica, oldNotary := r.backup(replica), r.backup(notary)
+			time.Sleep(500 * time.Millisecond)
+			revive := r.blackOut("xyz", 0, "x", func() {
+				mend()
+				r.restore(replica, oldReplica)
+				r.restore(notary, oldNotary)
+			})
+			time.Sleep(time.Minute)
+			if r.requireShown(); r.t.Failed() {
+				r.t.FailNow()
+			}
+			revive()
+		})
+	})
+}

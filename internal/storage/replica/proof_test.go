@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/continuity"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -346,13 +347,24 @@ func (c *cluster) overrideBesideAPartition() (reunite func()) {
 	return reunite
 }
 
+func TestVotersThatAnOverrideTookForDeadStopAnswering(t *testing.T) {
+	long.Only(t)
+	const bothAnswer = "both sides answer"
+	knownbug.Expect(t, bothAnswer, func(t *testing.T) {
+		inCluster(t, func(c *cluster) {
+			c.overrideBesideAPartition()
+			if c.pass(time.Minute); c.status(A).Ready && c.status(G).Ready {
+				c.t.Error(bothAnswer)
+			}
+		})
+	})
+}
+
 func TestVotersHaltWhenTheyHearThatAnOverrideServesTheirShardElsewhere(t *testing.T) {
 	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		reunite := c.overrideBesideAPartition()
-		if c.pass(time.Minute); !c.status(A).Ready || !c.status(G).Ready {
-			c.t.Fatal("only one side goes on alone, so the test does not reach its case")
-		}
+		c.pass(time.Minute)
 		reunite()
 		c.machines[A].placer.Adopt(c.machines[G].placer.Topology.Snapshot().Layout())
 		c.awaitMoves("halted", func() bool { return c.status(G).Halted && c.status(H).Halted && c.status(I).Halted })

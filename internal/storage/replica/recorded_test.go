@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/confirmed"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -249,14 +250,30 @@ func TestADeposedLeaderTakesNoLaterWriteForLost(t *testing.T) {
 	})
 }
 
-// This is beyond the assumption of one bad disk: two disks have gone back, and the only server that knows is away.
+// loseXWhileItsWriterIsAway starts the shard on disks that lack x. Two have gone back, and the only server that knows is cut off.
+func (s *shard) loseXWhileItsWriterIsAway() (reconnect func()) {
+	s.crash(C)
+	s.loseWhatCMisses()
+	away := s.topology.Tier(1)[0]
+	reconnect = s.impose(false, func(r route) bool { return r.from.Is(away) || r.to.Is(away) })
+	s.start(A, B, C)
+	return reconnect
+}
+
+func TestTwoOldDisksAnswerNothingWhileTheServerThatKnowsIsAway(t *testing.T) {
+	const lacksWrite = "A and B answer without a confirmed write"
+	knownbug.Expect(t, lacksWrite, func(t *testing.T) {
+		inShard(t, options{writersRecord: true}, func(s *shard) {
+			if s.loseXWhileItsWriterIsAway(); s.servesWithout(x) {
+				s.t.Error(lacksWrite)
+			}
+		})
+	})
+}
+
 func TestALossStopsTheShardOnceTheServerThatKnowsOfItReturns(t *testing.T) {
 	inShard(t, options{writersRecord: true}, func(s *shard) {
-		s.crash(C)
-		s.loseWhatCMisses()
-		away := s.topology.Tier(1)[0]
-		reconnect := s.impose(false, func(r route) bool { return r.from.Is(away) || r.to.Is(away) })
-		s.start(A, B, C)
+		reconnect := s.loseXWhileItsWriterIsAway()
 		s.awaitReady(A, B, C)
 		_, err := s.writers[1].Write(s.t.Context(), []write.Series{y.with(3)})
 		s.must(err)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -244,17 +245,35 @@ func TestATicketEndsWithASplit(t *testing.T) {
 	}
 }
 
+// replaceOvertaken sets x and y to 7 with a ticket. Between the two, a named edit sets y to 8.
+func (s *shard) replaceOvertaken(x, y point) error {
+	whole := replacing(x.with(7), y.with(7))
+	overtaken := write.Edit{Scope: whole.scope, Run: func(ctx context.Context) error {
+		s.must(replacing(x.with(7)).run(ctx, s.writers[0]))
+		s.must(replacing(y.with(8)).run(s.t.Context(), s.writers[0]))
+		return replacing(y.with(7)).run(ctx, s.writers[0])
+	}}
+	return s.writers[0].WithTicket(s.t.Context(), s.offer(whole, 0, ""), overtaken)
+}
+
+func TestATicketedEditThatANamedOneOvertakesIsSavedWholeOrNotAtAll(t *testing.T) {
+	const savedInPart = "the edit has failed, and is saved in part"
+	knownbug.Expect(t, savedInPart, func(t *testing.T) {
+		inShard(t, options{seed: 1}, func(s *shard) {
+			x, y := point{"x", daysAgo(0)}, point{"y", daysAgo(0)}
+			err := s.replaceOvertaken(x, y)
+			if time.Sleep(time.Second); err != nil && s.read(s.leading(), 0).values[x] == 7 {
+				s.t.Errorf("%s: %v", savedInPart, err)
+			}
+		})
+	})
+}
+
 // To go on would undo the named edit, and a new ticket would say that nothing was changed.
 func TestATicketedEditThatANamedOneOvertakesFailsAndSparesIt(t *testing.T) {
 	inShard(t, options{seed: 1}, func(s *shard) {
 		x, y := point{"x", daysAgo(0)}, point{"y", daysAgo(0)}
-		whole := replacing(x.with(7), y.with(7))
-		overtaken := write.Edit{Scope: whole.scope, Run: func(ctx context.Context) error {
-			s.must(replacing(x.with(7)).run(ctx, s.writers[0]))
-			s.must(replacing(y.with(8)).run(s.t.Context(), s.writers[0]))
-			return replacing(y.with(7)).run(ctx, s.writers[0])
-		}}
-		err := s.writers[0].WithTicket(s.t.Context(), s.offer(whole, 0, ""), overtaken)
+		whole, err := replacing(x.with(7), y.with(7)), s.replaceOvertaken(x, y)
 		if !fault.Is(err, fault.Unavailable) || !strings.Contains(err.Error(), "a part of the request may be saved") {
 			s.t.Errorf("the overtaken edit gets %v", err)
 		}

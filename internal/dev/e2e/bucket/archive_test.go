@@ -18,6 +18,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -348,8 +349,18 @@ func TestACopyOnAShelfKeepsItsDaysUntilItsHoldIsReleased(t *testing.T) {
 	}
 }
 
-// Nothing can know of such a copy, and an erasure must not wait for it. So it loses the series that its original has changed.
-// It must say so, show neither a gap nor the original's later values, and regain all other series.
+// Nothing can know of such a copy, and an erasure must not wait for it.
+func TestACopyThatWasNeverStartedKeepsItsDays(t *testing.T) {
+	knownbug.Expect(t, ".day is missing", func(t *testing.T) {
+		r, copied, saved := newCopy(t)
+		r.abandonFiles().Succeeded()
+		copied.Up("--wait", "0s") // its nodes say what they lack, and are not ready
+		copied.RequireHolds(0, saved)
+	})
+}
+
+// If a copy has lost the files of series that its original has changed,
+// it must say so, show neither a gap nor the original's later values, and regain all other series.
 func TestACopyWithoutAHoldFailsExplicitlyAndLosesOnlyWhatHasChanged(t *testing.T) {
 	r, copied, saved := newCopy(t)
 	first := today() - 10*oneDay

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // A fleet is members with disks, which a test may give any earlier state.
@@ -63,7 +65,7 @@ func (f *fleet) runAmong(members []string, c Change) (Value, error) {
 	return reached.runBeside(members[0], firstFour, c)
 }
 
-// beginSecondLine has b, c and d go on by themselves, as only broken assumptions allow.
+// beginSecondLine has b, c and d go on by themselves, for tests of how that ends. That they can is an open bug.
 func (f *fleet) beginSecondLine() {
 	if _, err := f.runAmong(firstFour[1:], setTo("apart")); err != nil {
 		f.t.Fatalf("no second line begins, so the test does not reach its case: %v", err)
@@ -84,14 +86,45 @@ func (f *fleet) moveWithout(absent string) {
 	f.direct[absent] = member
 }
 
-// An operator has given up three members that were only cut off.
+// forceBesideAPartition has an operator give up b, c and d, which are only cut off.
+func (f *fleet) forceBesideAPartition() {
+	forced := setTo("later")
+	forced.Force = true
+	if _, err := f.runAmong([]string{"a"}, forced); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// retireOntoOldDisks moves the register while d is away, and then puts b and c back on their disks from before.
+func (f *fleet) retireOntoOldDisks() {
+	copies := maps.Clone(f.disks)
+	f.moveWithout("d")
+	f.start("b", copies["b"])
+	f.start("c", copies["c"])
+}
+
+const secondLine = "the register has gone on in a second line"
+
+func requireNoSecondLineAfter(t *testing.T, faults func(*fleet)) {
+	inFleet(t, func(f *fleet) {
+		faults(f)
+		if _, err := f.runAmong(firstFour[1:], setTo("apart")); err == nil {
+			f.t.Error(secondLine)
+		}
+	})
+}
+
+func TestMembersThatAForcedRoundLeftOutFormNoQuorum(t *testing.T) {
+	knownbug.Expect(t, secondLine, func(t *testing.T) { requireNoSecondLineAfter(t, (*fleet).forceBesideAPartition) })
+}
+
+func TestRetiredMembersOnOldDisksFormNoQuorum(t *testing.T) {
+	knownbug.Expect(t, secondLine, func(t *testing.T) { requireNoSecondLineAfter(t, (*fleet).retireOntoOldDisks) })
+}
+
 func TestMembersThatAForcedRoundLeftOutYieldOnceTheyAreReached(t *testing.T) {
 	inFleet(t, func(f *fleet) {
-		forced := setTo("later")
-		forced.Force = true
-		if _, err := f.runAmong([]string{"a"}, forced); err != nil {
-			f.t.Fatal(err)
-		}
+		f.forceBesideAPartition()
 		f.beginSecondLine()
 		for _, member := range firstFour {
 			if v, err := f.runBeside(member, firstFour, Change{Ask: firstFour}); err != nil || string(v.Data) != "later" {
@@ -101,13 +134,9 @@ func TestMembersThatAForcedRoundLeftOutYieldOnceTheyAreReached(t *testing.T) {
 	})
 }
 
-// Two retired members have gone back to old disks, and the third had missed the move.
 func TestRetiredMembersOnTwoOldDisksStopBothLinesOnceTheyAreReached(t *testing.T) {
 	inFleet(t, func(f *fleet) {
-		copies := maps.Clone(f.disks)
-		f.moveWithout("d")
-		f.start("b", copies["b"])
-		f.start("c", copies["c"])
+		f.retireOntoOldDisks()
 		f.beginSecondLine()
 		for _, member := range []string{"b", "e"} {
 			if v, err := f.runBeside(member, firstFour, Change{Ask: slices.Concat(firstFour, lastFour)}); !errors.Is(err, ErrForked) {

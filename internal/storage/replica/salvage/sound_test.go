@@ -9,6 +9,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/repair"
 )
@@ -153,25 +154,62 @@ func TestAReplacementAfterALostEntryLeavesNoReplacedValue(t *testing.T) {
 	})
 }
 
-// This is what the fourth assumption of docs/guarantees.md allows. Nothing tells what a lost entry was.
-func TestAnOverrideOfDamageLosesTheWritesAndEditsOfLostEntries(t *testing.T) {
-	inShard(t, func(s *shard) {
-		s.writeDay()
-		want := s.leader.shown()
-		s.write(values{at(0, 0): 1}, true)              // lost, so the old value shows
-		s.delete(at(1, 0))                              // lost, so the sample is back
-		s.accept(values{at(2, 1): 2, at(meters, 0): 3}) // lost
-		s.accept(values{at(2, 2): 4, at(meters, 1): 5}) // it names the new series by a number that the lost entry gave
-		want[at(2, 2)] = 4
+// salvageWithoutThreeEntries loses a replacement, a deletion and a write. It returns what the seed shows, and the day before them.
+func (s *shard) salvageWithoutThreeEntries() (got, before values) {
+	s.writeDay()
+	before = s.leader.shown()
+	s.write(values{at(0, 0): 1}, true)
+	s.delete(at(1, 0))
+	s.accept(values{at(2, 1): 2, at(meters, 0): 3})
+	s.accept(values{at(2, 2): 4, at(meters, 1): 5}) // it survives, but names the new series by a number that a lost entry gave
 
-		seed := s.replicaAt(1, 1)
-		cfg := s.config(seed)
-		cfg.Read = s.readWithout(2, 3, 4)
-		got := s.salvage(seed, cfg) // which requires that the store records the loss, so that reads warn of it
+	seed := s.replicaAt(1, 1)
+	cfg := s.config(seed)
+	cfg.Read = s.readWithout(2, 3, 4)
+	return s.salvage(seed, cfg), before // which requires that the store records the loss, so that reads warn of it
+}
+
+// Nothing tells what a lost entry was.
+func TestAnOverrideOfDamageShowsNoReplacedOrDeletedValue(t *testing.T) {
+	knownbug.Expect(t, "the seed shows", func(t *testing.T) {
+		inShard(t, func(s *shard) {
+			got, _ := s.salvageWithoutThreeEntries()
+			s.expectNothingWrong(got, s.leader.shown())
+		})
+	})
+}
+
+func TestAnOverrideOfDamageKeepsTheSamplesOfASoundEntry(t *testing.T) {
+	const dropped = "a sample of a sound entry is dropped"
+	knownbug.Expect(t, dropped, func(t *testing.T) {
+		inShard(t, func(s *shard) {
+			if got, _ := s.salvageWithoutThreeEntries(); got[at(meters, 1)] != 5 {
+				s.t.Error(dropped)
+			}
+		})
+	})
+}
+
+func TestAnOverrideOfDamageChangesOnlyWhatLostEntriesTouched(t *testing.T) {
+	inShard(t, func(s *shard) {
+		got, before := s.salvageWithoutThreeEntries()
+		want := s.leader.shown()
+		for _, p := range []point{at(0, 0), at(1, 0), at(2, 1), at(meters, 0), at(meters, 1)} {
+			if value, isShown := got[p]; isShown && !holds(before, p, value) && !holds(want, p, value) {
+				s.t.Errorf("the seed shows %v for %v, which was never saved", value, p)
+			}
+			delete(got, p)
+			delete(want, p)
+		}
 		if s.expectNothingWrong(got, want); len(got) != len(want) {
-			s.t.Errorf("the seed shows %d samples, and not %d", len(got), len(want))
+			s.t.Errorf("the seed shows %d other samples, and not %d", len(got), len(want))
 		}
 	})
+}
+
+func holds(samples values, p point, value float64) bool {
+	saved, exists := samples[p]
+	return exists && saved == value
 }
 
 func TestASalvageKeepsTheWritesAfterALostEntry(t *testing.T) {
