@@ -35,6 +35,15 @@ var fleetData = sync.OnceValue(func() *dataset {
 	return d
 })
 
+// inBothLayouts runs a scenario with the root apart, and with replicas on the root's own host, which it prefers.
+func inBothLayouts(t *testing.T, name string, s setup, run func(*testing.T, *cluster)) {
+	for layout, rootApart := range map[string]bool{"root apart": true, "root beside replicas": false} {
+		data := *s.data
+		s.data, s.rootApart = &data, rootApart
+		scenario(t, name+"/"+layout, s, run)
+	}
+}
+
 // doomed returns the nodes of one role on the machine that these tests lose.
 func (c *cluster) doomed(role topology.Role) (names []string) {
 	for _, node := range c.topology.Nodes {
@@ -103,7 +112,7 @@ func TestALostMachineCostsOneTimeout(t *testing.T) {
 					s.data.lagging[shard] = shard % 3
 				}
 			}
-			scenario(t, name+"/"+how, s, func(t *testing.T, c *cluster) {
+			inBothLayouts(t, name+"/"+how, s, func(t *testing.T, c *cluster) {
 				c.export(nil)
 				healthy := c.export(nil)
 				cost := c.export(func() { c.afflict(afflict, c.doomed(test.role)) }) - healthy
@@ -119,7 +128,7 @@ func TestALostMachineCostsOneTimeout(t *testing.T) {
 func TestASubtreeThatMovesReportsItsGapOnce(t *testing.T) {
 	s := fleet(16, 1)
 	s.task, s.link = true, gigabit/4
-	scenario(t, "killed", s, func(t *testing.T, c *cluster) {
+	inBothLayouts(t, "killed", s, func(t *testing.T, c *cluster) {
 		req := allRanges()
 		req.AllowPartial, req.ShardWait = true, 0
 		for shard := 0; shard < fleetShards; shard += 4 {
@@ -140,7 +149,7 @@ func TestALostMachineIsAvoidedUntilItAnswers(t *testing.T) {
 	for name, midway := range map[string]bool{"midway": true, "before the first link": false} {
 		s := fleet(1)
 		s.task = true
-		scenario(t, name, s, func(t *testing.T, c *cluster) {
+		inBothLayouts(t, name, s, func(t *testing.T, c *cluster) {
 			var back func()
 			lose := func() { back = c.afflict(freeze, c.doomed(topology.Storage)) }
 			if !midway {
@@ -150,8 +159,17 @@ func TestALostMachineIsAvoidedUntilItAnswers(t *testing.T) {
 			c.export(lose)
 			time.Sleep(time.Second)
 			found, races := c.suspects(), c.races()
-			// The machine has 48 replicas, a third of them read for data and a third as witnesses. Midway its witnesses have sent all their blocks, and are not missed.
-			if time.Sleep(10 * time.Minute); len(found) < map[bool]int{false: 24, true: 12}[midway] || !slices.Equal(c.suspects(), found) {
+			// The machine has 48 replicas, a third of them read for data and a third as witnesses. Midway its witnesses
+			// have sent all their blocks, and are not missed. A root beside replicas reads less data from it.
+			least := 32
+			if midway {
+				least = map[bool]int{true: 12, false: 4}[c.rootApart]
+			}
+			isSound := func(name string) bool { return !slices.Contains(c.doomed(topology.Storage), name) }
+			if len(found) < least || slices.ContainsFunc(found, isSound) {
+				t.Errorf("the suspects are %v, want at least %d, and only of the lost machine", found, least)
+			}
+			if time.Sleep(10 * time.Minute); !slices.Equal(c.suspects(), found) {
 				t.Errorf("of the silent nodes %v, some are forgotten: %v are left", found, c.suspects())
 			}
 			// Midway, a node that had sent all of its part was not missed, and is met now for the first time.
@@ -202,7 +220,7 @@ func TestOverloadIsNoLostMachine(t *testing.T) {
 func TestAMachineIsLostUnderAFullServer(t *testing.T) {
 	for name, s := range map[string]setup{"replicas": fleet(1), "subtrees": fleet(64, 1)} {
 		s.task, s.ledger = true, 64<<20
-		scenario(t, name, s, func(t *testing.T, c *cluster) {
+		inBothLayouts(t, name, s, func(t *testing.T, c *cluster) {
 			role, ledger := topology.Storage, c.process("root-0").ledger
 			if c.topology.Height() > 1 {
 				role = topology.Leaf
