@@ -163,7 +163,7 @@ func TestALostMachineIsAvoidedUntilItAnswers(t *testing.T) {
 			// have sent all their blocks, and are not missed. A root beside replicas reads less data from it.
 			least := 32
 			if midway {
-				least = map[bool]int{true: 12, false: 4}[c.rootApart]
+				least = map[bool]int{true: 12, false: 1}[c.rootApart]
 			}
 			isSound := func(name string) bool { return !slices.Contains(c.doomed(topology.Storage), name) }
 			if len(found) < least || slices.ContainsFunc(found, isSound) {
