@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -66,22 +67,29 @@ func TestAClientOfOneFileIsFrozenAtEveryStep(t *testing.T) {
 func TestAWorkerIsKilledOrFrozenAtEveryPart(t *testing.T) {
 	r := newRig(t, "--synthetic-series", "200")
 	want := r.reference("200")
-	for part := range 4 { // one task at a time, so worker-0 has them all
+	// There is one task at a time. It goes to worker-0, unless a busy machine has made that seem silent.
+	workers := []string{"worker-0", "worker-1"}
+	hasTask := func(worker string) bool { return r.Metric(worker, "sluice_memory_reserved_bytes") > 0 }
+	for part := range 4 {
 		for _, fault := range []struct{ strike, undo func(string) }{{r.Kill, r.Start}, {r.Pause, r.Resume}} {
 			trap := r.trap(part, isPart)
 			driver := r.start(r.night("2027-01-03", "night", "--in-cluster", "--parallel", "1")...)
-			if !trap.catches(driver) || r.Metric("worker-0", "sluice_memory_reserved_bytes") == 0 {
-				t.Fatalf("worker-0 does not have the task of part %d", part)
+			if !trap.catches(driver) {
+				t.Fatal(driver.finish())
 			}
-			fault.strike("worker-0")
+			i := slices.IndexFunc(workers, hasTask)
+			if i < 0 {
+				t.Fatalf("no worker has the task of part %d", part)
+			}
+			fault.strike(workers[i])
 			if status, said := driver.finish(); status != 0 {
 				t.Fatalf("part %d: the driver exits with %d:\n%s", part, status, said)
 			}
-			fault.undo("worker-0")
+			fault.undo(workers[i])
 			trap.release()
 			<-trap.released
 			r.requireHolds("night", want)
-			r.AwaitReady("worker-0")
+			r.AwaitReady(workers[i])
 		}
 	}
 	r.AwaitIdle()
