@@ -16,6 +16,9 @@ type Env struct {
 	// Reserve sets the memory that the operators hold beyond their fixed share, or fails.
 	// They can go on without an optional increase, only more slowly.
 	Reserve func(bytes int64, optional bool) error
+	// AwaitTable, if set, is called when a table is refused memory that others hold. It may wait a little, and reports whether
+	// to ask again. Otherwise the table leaves some groups to a further pass.
+	AwaitTable func() (shouldRetry bool)
 	// MaxBytes limits that memory, and TableBytes each table of groups within it.
 	MaxBytes, TableBytes int64
 	// MaxPasses limits how often inputs are read because their groups do not fit a table. It is

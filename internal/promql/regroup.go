@@ -186,16 +186,21 @@ func (t *table) update(position []byte, steps int, change func(*cell) error) err
 // fit lowers the border until the table has its memory. A table of one cell may pass its limit.
 func (t *table) fit() error {
 	for len(t.cells) > 1 {
+		shouldRetry := false
 		if t.bytes <= t.limit {
 			err := t.memory.tryResize(t.bytes)
 			if err == nil {
 				return nil
 			}
 			if refusal := fault.From(err); refusal.NeededBytes <= refusal.LimitBytes {
-				t.crowded = err
+				if shouldRetry = t.env.AwaitTable != nil && t.env.AwaitTable(); !shouldRetry {
+					t.crowded = err
+				}
 			}
 		}
-		t.lowerBorder()
+		if !shouldRetry {
+			t.lowerBorder()
+		}
 		if err := t.env.Working(); err != nil {
 			return err
 		}

@@ -64,7 +64,8 @@ type Engine struct {
 	stopWatchingSites context.CancelFunc
 	lastRelay         atomic.Pointer[relay]
 
-	guests *admission.Guests
+	guests      *admission.Guests
+	guestTables admission.Tables
 	// own maps each delivery that runs to the id of its streams' first ancestor.
 	own sync.Map
 
@@ -118,6 +119,13 @@ func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 		j = e.readingAhead(j, e.spareMemory()/int64(max(j.Streams, 1)))
 	}
 	floorBytes := e.floor(j)
+	if j.queuesForTables() {
+		if j.tables, err = e.guestTables.Admit(e.cfg.Ledger, j.Place, floorBytes); err != nil {
+			e.refusals.Add(1)
+			return err
+		}
+		defer j.tables.End()
+	}
 	g, floor, err := e.guests.Enter(ctx, j.OpenRequest, floorBytes)
 	if err != nil {
 		e.refusals.Add(1)

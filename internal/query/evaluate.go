@@ -64,7 +64,7 @@ func (r *streamRun) newEnv(memory, excess *flow.Reservation, tables, maxPasses, 
 	reserve := func(bytes int64, optional bool) error {
 		bytes = max(0, bytes-operatorFloor)
 		// A table can do with less, so tables leave room to admit other queries.
-		if more := bytes - memory.Bytes() - excess.Bytes(); optional && more > 0 && ledger.Free(flow.Large)-more < limit/2 && !r.takeTurn() {
+		if more := bytes - memory.Bytes() - excess.Bytes(); optional && more > 0 && !r.mayGrow(ledger.Free(flow.Large)-more >= limit/2) {
 			r.crowdedOut.NeededBytes, r.crowdedOut.LimitBytes = bytes, limit
 			return r.crowdedOut
 		}
@@ -82,7 +82,7 @@ func (r *streamRun) newEnv(memory, excess *flow.Reservation, tables, maxPasses, 
 	}
 	return &promql.Env{
 		Reserve: reserve, MaxBytes: limit, TableBytes: each * 3 / 4 / int64(tables), MaxPasses: maxPasses,
-		Working: r.pump.Working, Sparse: r.out.Sparse, Workers: min(workers, int(each/8/promql.WorkerBytes)),
+		AwaitTable: r.awaitTable, Working: r.working, Sparse: r.out.Sparse, Workers: min(workers, int(each/8/promql.WorkerBytes)),
 	}
 }
 

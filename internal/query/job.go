@@ -50,9 +50,10 @@ type streamJob struct {
 	feed.OpenRequest
 	// topology is the snapshot that the job works on, from its start to its end.
 	topology *topology.Topology
-	tree     topology.Tree    // this server's, in that topology
-	plan     *promql.Plan     // set on the server that runs a client's PromQL
-	guest    *admission.Guest // set on every other server
+	tree     topology.Tree         // this server's, in that topology
+	plan     *promql.Plan          // set on the server that runs a client's PromQL
+	guest    *admission.Guest      // set on every other server
+	tables   *admission.TableClaim // set if the job queuesForTables
 	// retention is the plan's, and like it outlasts a run.
 	retention *retention
 	// isLimited says that the job's output goes to a client for which only some series exist.
@@ -132,6 +133,21 @@ func (e *Engine) floor(j streamJob) int64 {
 	}
 	inputs := streamsOf(j.plan) * j.children()
 	return int64(e.overhead(j) + feed.PumpFloor + inputs*each + window)
+}
+
+// leafShare returns about what part of the leaves' Large memory the floors of a client's PromQL query take. It is 0 if
+// this server reads the storage nodes itself.
+func (e *Engine) leafShare(j streamJob) float64 {
+	if j.Tier == 1 || j.plan == nil || len(j.Shards) == 0 {
+		return 0
+	}
+	leaves := j.tree.Tier(1)
+	asked := min(len(leaves), len(j.Shards))
+	each := streamJob{topology: j.topology}
+	each.Tier, each.Shards, each.Stage = 1, j.Shards[:(len(j.Shards)+asked-1)/asked], []byte{}
+	floors := e.floor(each) * int64(asked*streamsOf(j.plan))
+	large := flow.NewLedger(flow.Capacity(leaves[0].Memory)).Limit(flow.Large)
+	return float64(floors) / float64(int64(len(leaves))*large)
 }
 
 // overhead is what a run holds beside its windows and frames.

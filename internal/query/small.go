@@ -20,7 +20,8 @@ func (r *Result) admit() (*delivery, error) {
 	floor, err := r.engine.queue.Admit(r.ctx, admission.Query{
 		Request: r.req.Request, ShardCount: r.req.topology.Shards, PromQL: r.query.PromQL,
 		Sender: r.who.Sender, Part: r.part, IsImpatient: r.who.IsImpatient,
-		Floor: r.engine.floor(r.req) + clientFloor + r.who.Overhead,
+		LeafShare: r.engine.leafShare(r.req),
+		Floor:     r.engine.floor(r.req) + clientFloor + r.who.Overhead,
 		RunIfSmall: func(ctx context.Context) bool {
 			if !r.who.Task && r.isInteractive() {
 				small = r.runBriefly(ctx, r.req, admission.SmallBytes)

@@ -6,11 +6,35 @@ import (
 	"errors"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // turnWait is how long a query waits for its turn. The one that has it may have a slow reader.
 const turnWait = time.Minute
+
+// tablePoll is how often a stream that waits for memory looks again, and tells its parent that it lives.
+const tablePoll = 5 * time.Millisecond
+
+// mayGrow reports whether the run's operators may take more memory: if that leaves room for other queries, or if the run has the turn.
+func (r *streamRun) mayGrow(leavesRoom bool) bool {
+	return r.req.tables.Ask() || leavesRoom || r.takeTurn()
+}
+
+// awaitTable is promql.Env.AwaitTable. A stream below the root waits for its turn; see admission.Tables.
+func (r *streamRun) awaitTable() (shouldRetry bool) {
+	return r.req.tables.ShouldWait() && timing.Sleep(r.ctx, tablePoll)
+}
+
+// queuesForTables reports whether a stream below the root takes its place among admission.Tables.
+// One without a place belongs to a query that has begun, or to a task, and holds too much elsewhere to wait.
+func (j streamJob) queuesForTables() bool { return j.Stage != nil && j.Place != 0 && !j.Brief }
+
+// working is promql.Env.Working.
+func (r *streamRun) working() error {
+	r.req.tables.Worked()
+	return r.pump.Working()
+}
 
 // takeTurn reports whether the run's tables may take the room that all others must leave. One client's query at a time
 // may, to its end. Otherwise several could each take all their passes, fail, and begin again, for ever.

@@ -218,7 +218,7 @@ var mutations = map[string]mutation{
 		here, "TestAClientThatALeafRefusedKeepsItsPlace", "a later client"},
 	"all queries run at once": {"query/admission/answering.go", "!query.IsImpatient", "true",
 		here, "TestTwiceTheQueriesThatItCanAnswerLeaveAClusterItsCapacity", "of its capacity"},
-	"no query gets its tables": {"query/evaluate.go", " && !r.takeTurn()", "",
+	"no query gets its tables": {"query/turn.go", " || r.takeTurn()", "",
 		here, "TestOneOfManyQueriesGetsItsTables", "other queries hold"},
 	"a long query counts as new": {"query/wait.go", " || in.late", "",
 		here, "TestARefusalDoesNotUndoALongQuerysWork", "bytes of memory"},

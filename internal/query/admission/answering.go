@@ -16,6 +16,8 @@ const (
 	// maxAnswering is for queries of all shards. Others count by their part of the shards.
 	maxAnswering = 40
 	allShards    = 1 << 20
+	// Fewer run if their floors would take more than maxLeafShare of the leaves' memory, and so leave their tables none.
+	maxLeafShare = 0.5
 	// answerWait leaves two thirds of Grafana's timeout to run in.
 	answerWait = 10 * time.Second
 	// A query stops counting after answerTime or answerBytes, since its reader may be what holds it up.
@@ -28,14 +30,14 @@ func (q *Queue) awaitCores(ctx context.Context, query Query) (ended bool, err er
 	if !query.IsImpatient {
 		return false, nil
 	}
-	shards := allShards * int64(len(query.Request.Shards)) / int64(query.ShardCount)
+	places := max(float64(len(query.Request.Shards))/float64(query.ShardCount), min(query.LeafShare/maxLeafShare, 1)*maxAnswering)
 	waiting, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
 	shape := shapeOf(query)
-	share, err := awaitOrRun(waiting, q.answering, shards, func(ctx context.Context) bool { return q.trials.try(ctx, query, shape) })
+	share, err := awaitOrRun(waiting, q.answering, int64(places*allShards), func(ctx context.Context) bool { return q.trials.try(ctx, query, shape) })
 	if err != nil {
 		return false, fault.New(fault.MemoryBudget,
-			"this server runs %d queries at once, and more are waiting; retry later, "+
+			"this server runs up to %d queries at once, and more are waiting; retry later, "+
 				"and see in `sluice status` whether they wait for a shard, or the cluster needs more machines", maxAnswering)
 	}
 	began := time.Now()

@@ -7,7 +7,8 @@
 //
 // The package keeps three invariants:
 //
-//   - Only the first server queues a query. Lower tiers refuse at once, so no tier waits while another holds memory for it.
+//   - Only the first server queues a query. Lower tiers admit or refuse it at once. There it waits only for the
+//     memory of its groups, and only behind older queries; see [Tables].
 //   - A query that waits keeps its place, so later ones cannot take what is freed for it.
 //   - A small query does not wait behind large ones. Nobody knows a query's size beforehand, so a query that would have
 //     to wait is first tried on memory that is kept for small ones. If it ends there, that is its result.

@@ -85,6 +85,8 @@ type Query struct {
 	Part   token.Part
 	// IsImpatient says that the client waits for the whole result, and gives up within a minute or so.
 	IsImpatient bool
+	// LeafShare is the part of the leaves' Large memory that the query's floors take there.
+	LeafShare float64
 	// Floor is the Large memory that the query needs.
 	Floor int64
 	// RunIfSmall runs the query on Small memory, and reports whether it has ended there. The caller keeps that result.
