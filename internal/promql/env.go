@@ -33,6 +33,8 @@ type Env struct {
 	// Sparse, if set, is told the interval of each series that misses steps for want of look-back.
 	// Any goroutine may call it.
 	Sparse func(interval time.Duration)
+	// SparseTail, if set, is told likewise of the other series' sparse tails; see Plan.SparseTail.
+	SparseTail func(tail time.Duration)
 
 	held, reserved int64
 	work           int // since Working was called

@@ -42,9 +42,12 @@ type pace struct {
 	last    int64 // the newest sample's time
 	isStale bool  // that sample ends the series
 	// near and far count the gaps between samples that the look-back bridges, and those that it does not.
-	near, far int
+	near int
+	far  farGaps
 	// interval is the shortest far gap, and age the least age of a sample at a step that missed it. Zero is none.
 	interval, age int64
+	// usualGap is the last far gap that was about as short as interval, and usualFrom is when it began.
+	usualGap, usualFrom int64
 	// streak finds a meter that was slow for only a part of the range, which most of its gaps would hide.
 	streak streak
 }
@@ -87,7 +90,10 @@ func (p *pace) add(w *window, run chunk.Samples) (sparse int64) {
 		case gap <= w.Range:
 			p.near, p.streak = p.near+1, streak{}
 		default:
-			p.far, p.interval = p.far+1, min(cmp.Or(p.interval, gap), gap)
+			p.far.add(p.last, t)
+			if p.interval = min(cmp.Or(p.interval, gap), gap); gap <= p.interval+p.interval/8 {
+				p.usualGap, p.usualFrom = gap, p.last
+			}
 			if p.streak.add(gap, p.noteMiss(w, t)) {
 				sparse = max(sparse, p.streak.interval)
 			}
@@ -124,11 +130,11 @@ func (p *pace) noteMiss(w *window, next int64) (found bool) {
 
 // end reports whether the series missed steps although it kept its pace, and the least that its interval can be.
 func (p *pace) end(w *window) (interval int64, isSparse bool) {
-	if p.near > p.far {
+	if p.near > p.far.count {
 		return 0, false
 	}
 	p.noteMiss(w, math.MaxInt64)
-	if p.far > 0 {
+	if p.far.count > 0 {
 		return p.interval, p.age > 0 && p.age < p.interval
 	}
 	// A lone sample counts if no step has it, and if a neighbour within the look-back would have been read.

@@ -26,6 +26,7 @@ func (p *Plan) Notes() annotations.Annotations {
 // That plan has ended, and several may take its notes at once.
 func (p *Plan) TakeNotesOf(other *Plan, query string) {
 	p.NoteSparse(other.SparseInterval())
+	p.NoteSparseTail(other.SparseTail())
 	taken := other.finalNotes(query)
 	p.mu.Lock()
 	defer p.mu.Unlock()

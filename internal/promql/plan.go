@@ -77,7 +77,8 @@ type Plan struct {
 	mu    sync.Mutex
 	notes annotations.Annotations
 	// sparse is the longest interval of the series that missed steps for want of look-back.
-	sparse time.Duration
+	sparse     time.Duration
+	sparseTail time.Duration
 }
 
 // Compile plans a request with PromQL or a Step. The plan reads only series in the scope. The Selectors of a request

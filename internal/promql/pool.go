@@ -169,7 +169,7 @@ func (p *pool) start() (started bool, err error) {
 	go func() {
 		b.slice.Check()
 		env := unlimited(p.checkStopped)
-		env.Sparse = p.env.Sparse
+		env.Sparse, env.SparseTail = p.env.Sparse, p.env.SparseTail
 		b.err = fault.Contain(func() error { return b.compute(env, recordsIn(b.records)) })
 		p.ended <- b
 	}()

@@ -445,6 +445,8 @@ func (s *slider) endSeries() error {
 	if s.selectsNewest() && s.env.Sparse != nil && !bytes.Equal(s.column.key, s.resumed) {
 		if interval, isSparse := s.pace.end(s.window); isSparse {
 			s.env.Sparse(milliseconds(interval))
+		} else if s.pace.far.count > 0 {
+			s.noteTail(s.pace.tailFrom(s.window))
 		}
 	}
 	var err error

@@ -181,6 +181,8 @@ func (d *delivery) Worked() {}
 
 func (d *delivery) Sparse(interval time.Duration) { d.plan.NoteSparse(interval) }
 
+func (d *delivery) SparseTail(tail time.Duration) { d.plan.NoteSparseTail(tail) }
+
 func (d *delivery) Overridden(more stream.Overrides) { d.overrides.Add(more) }
 
 func (d *delivery) Send(frame *flow.Buffer, _ time.Duration) {

@@ -82,7 +82,8 @@ func (r *streamRun) newEnv(memory, excess *flow.Reservation, tables, maxPasses, 
 	}
 	return &promql.Env{
 		Reserve: reserve, MaxBytes: limit, TableBytes: each * 3 / 4 / int64(tables), MaxPasses: maxPasses,
-		AwaitTable: r.awaitTable, Working: r.working, Sparse: r.out.Sparse, Workers: min(workers, int(each/8/promql.WorkerBytes)),
+		AwaitTable: r.awaitTable, Working: r.working, Sparse: r.out.Sparse, SparseTail: r.out.SparseTail,
+		Workers: min(workers, int(each/8/promql.WorkerBytes)),
 	}
 }
 

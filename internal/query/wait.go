@@ -207,6 +207,9 @@ func (in *input) accept(a *streamAttempt, frame transport.Frame) error {
 	if notes.Sparse > 0 {
 		in.run.out.Sparse(notes.Sparse)
 	}
+	if notes.SparseTail > 0 {
+		in.run.out.SparseTail(notes.SparseTail)
+	}
 	if len(notes.Overrides.Shards) > 0 {
 		in.run.out.Overridden(notes.Overrides)
 	}

@@ -80,6 +80,7 @@ func (r *reader) Credit() *flow.Credit      { return r.credit }
 func (*reader) Worked()                     {}
 func (*reader) Need(int)                    {}
 func (*reader) WaitsFor(string)             {}
+func (*reader) SparseTail(time.Duration)    {}
 func (*reader) Sparse(time.Duration)        {}
 func (*reader) Overridden(stream.Overrides) {}
 func (*reader) Unconfirmed([]int)           {}

@@ -43,10 +43,14 @@ type entry struct {
 	records []stream.Record // Pieces, which may go on after the last of the steps
 	bytes   int64
 	sparse  time.Duration // as in promql.Plan.SparseInterval
+	// sparseFrom is the earliest start of a range that may need a warning about the look-back, although this one has none.
+	sparseFrom int64
 }
 
 // covers reports whether a range that begins at a time can take its first steps from e.
-func (e *entry) covers(first int64) bool { return e.first <= first && first <= e.last }
+func (e *entry) covers(first int64) bool {
+	return e.first <= first && first <= e.last && (first == e.first || first < e.sparseFrom)
+}
 
 // New returns a cache of what open computes.
 func New(open backend.Opener, t *topology.Holder, ledger *flow.Ledger, metrics prometheus.Registerer) *Cache {

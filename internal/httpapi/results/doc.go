@@ -30,5 +30,6 @@
 //	Memory                                 Up to a sixteenth of the ledger, while no request needs it, and a 64th for
 //	                                       one result. A query of more than eight selectors is not remembered.
 //	Warnings                               A result that is partly remembered may keep a warning about the look-back
-//	                                       whose steps have left its range.
+//	                                       whose steps have left its range. One without that warning is computed anew
+//	                                       once its start has slid so far that it may need one.
 package results

@@ -168,3 +168,26 @@ func TestAResultIsRememberedOnlyForItsScope(t *testing.T) {
 		}
 	})
 }
+
+func TestARangeThatSlidesIntoTheSparseTailIsComputed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, cache := newCluster(rand.New(rand.NewPCG(1, 0)))
+		end := time.Now().UnixMilli() / day * day
+		cache.engine = func(ctx context.Context, req stream.Query, who query.Client) (backend.Source, error) {
+			if who.Plan != nil {
+				who.Plan.NoteSparseTail(108 * time.Hour)
+			}
+			return c.open(ctx, req, who)
+		}
+		for _, viewer := range []struct {
+			hours      int64
+			isComputed bool
+		}{{120, true}, {120, false}, {109, false}, {108, true}} {
+			req := stream.Query{PromQL: "a", Step: hour, Request: stream.Request{Start: end - viewer.hours*hour, End: end}}
+			c.computedFrom = 0
+			if ask(t.Context(), cache, req, selector.Unlimited()); (c.computedFrom == req.Start) != viewer.isComputed {
+				t.Errorf("the last %d hours are computed: %v", viewer.hours, !viewer.isComputed)
+			}
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
@@ -154,7 +155,23 @@ func (r *Result) keep() {
 	}
 	kept := d.entry
 	kept.sparse, kept.serial = plan.SparseInterval(), r.cache.serials.Add(1)
+	kept.sparseFrom = r.sparseFrom()
 	r.cache.entries.Put(d.key, &kept, int(kept.bytes)+len(d.key.query)+len(d.key.scope)+entryBytes)
+}
+
+// sparseFrom returns that of an entry for the whole result.
+func (r *Result) sparseFrom() int64 {
+	from, plan := series.MaxTime, r.who.Plan
+	if plan.SparseInterval() > 0 { // every range that uses the entry gets the warning
+		return from
+	}
+	if r.replay != nil {
+		from = r.replay.sparseFrom
+	}
+	if tail := plan.SparseTail(); tail > 0 {
+		from = min(from, r.req.End-tail.Milliseconds())
+	}
+	return from
 }
 
 // joined puts each series' remembered steps before its computed ones.

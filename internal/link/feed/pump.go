@@ -31,6 +31,8 @@ type Outlet interface {
 	Worked()
 	// Sparse says that a series with this interval misses steps for want of look-back. Any goroutine may call it.
 	Sparse(interval time.Duration)
+	// SparseTail says that a series may do so in a range of that length with the same end. Any goroutine may call it.
+	SparseTail(tail time.Duration)
 	// Overridden names shards on which the stream may lack what was saved.
 	Overridden(stream.Overrides)
 	// Unconfirmed names shards whose later records no second replica confirms.

@@ -23,6 +23,7 @@ func (c *counter) Credit() *flow.Credit      { return c.credit }
 func (*counter) Worked()                     {}
 func (*counter) Need(int)                    {}
 func (*counter) WaitsFor(string)             {}
+func (*counter) SparseTail(time.Duration)    {}
 func (*counter) Sparse(time.Duration)        {}
 func (*counter) Overridden(stream.Overrides) {}
 func (*counter) Unconfirmed([]int)           {}

@@ -36,6 +36,7 @@ type Outbound struct {
 	waitsFor    atomic.Value // a string
 	work        atomic.Uint32
 	sparse      atomic.Uint32 // seconds
+	sparseTail  atomic.Uint32 // seconds
 	overrides   stream.OverrideSet
 	unconfirmed stream.ShardSet
 	sentNotes   Notes
