@@ -10,4 +10,4 @@
 
 **Fix.** None yet.
 
-**Test.** None yet.
+**Test.** `TestShardsWhoseReplicasDisagreeShareOneWait` in `internal/dev/treesim`, expected to fail. It shows the waits in turn, and not their repeats.

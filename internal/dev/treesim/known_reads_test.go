@@ -118,3 +118,28 @@ func TestAFrozenLeafHoldsUpNoVerdictOfItsSpare(t *testing.T) {
 		}
 	})
 }
+
+// In each shard one replica is dead, and another cannot catch up, as behind a cut link.
+func TestShardsWhoseReplicasDisagreeShareOneWait(t *testing.T) {
+	knownbug.Expect(t, "the shards are waited for in turn", func(t *testing.T) {
+		const shards, behind = 6, 1
+		s := plain(120, shards, 1)
+		s.data.applied = func(replica int) uint64 { return map[bool]uint64{true: 8, false: 9}[replica == behind] }
+		for shard := range shards {
+			s.data.replicas[shard][behind] = s.data.replicas[shard][behind][1:]
+		}
+		scenario(t, "", s, func(t *testing.T, c *cluster) {
+			for shard := range shards {
+				c.kill(c.topology.Replicas(shard)[2].Name)
+			}
+			req, began := everything(), time.Now()
+			req.AllowPartial, req.ShardWait = true, 3*time.Second
+			if got, err := c.read(t.Context(), req, nil); err != nil || len(got.gaps) != shards {
+				t.Fatalf("got the gaps %v, and %v", got.gaps, err)
+			}
+			if took := time.Since(began); took > 4*req.ShardWait {
+				t.Errorf("the shards are waited for in turn, for %v", took)
+			}
+		})
+	})
+}
