@@ -1,8 +1,12 @@
 package bucket_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/launch/cluster"
 )
 
 func TestACancelledJobFreesTheScansOfAFrozenWorker(t *testing.T) {
@@ -59,12 +63,22 @@ func (r *rig) requireFreeWithin(limit time.Duration, nodes ...string) {
 	for _, node := range nodes {
 		for !r.t.Failed() {
 			isLate := elapsed() > limit
-			if r.Metric(node, "sluice_memory_reserved_bytes") == 0 {
+			if r.Metric(node, cluster.ReservedMetric) == 0 {
 				break
 			} else if isLate {
-				r.t.Errorf("%s still holds memory", node)
+				r.t.Errorf("%s still holds memory; by now, %s", node, r.describeHeld(nodes))
 			}
 			time.Sleep(50 * time.Millisecond)
 		}
 	}
+}
+
+// describeHeld tells an export's streams from a call that waits, which takes about 8 KB.
+func (r *rig) describeHeld(nodes []string) string {
+	var held []string
+	for _, node := range nodes {
+		bytes, streams := r.Metric(node, cluster.ReservedMetric), r.Metric(node, cluster.StreamsMetric)
+		held = append(held, fmt.Sprintf("%s has %.0f bytes and %.0f streams", node, bytes, streams))
+	}
+	return strings.Join(held, ", ")
 }
