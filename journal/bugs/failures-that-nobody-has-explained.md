@@ -12,7 +12,7 @@ Each was seen once, on real processes.
 - In one run of the end-to-end tests at a load of 350, a storage node ended with no line in its log (`TestAnAnswerThatIsUnderWayAtMidnightEndsAsItBegan`), and a cancelled export sent one finished file again (`TestAnOperatorSeesTheJobAndCancelsIt`).
 - `TestPageInBrowser` once waited 30 s in vain for the page's refresh, under the race detector at a load of 270. We suspect a starved browser, but have not shown that. CI now runs it once, unchanged, and not a second time with the detector.
 - In another such run, an override of three empty disks exited with 1 (`TestAnAcknowledgedLossIsNoLongerNamed`). Nodes stood still for seconds. The reasons were on standard output, which the tests now print.
-- At a load of 140 to 250, `TestAKilledExportIsFreedBehindAnyRoot` found that one replica still held memory 4 s after an in-cluster export's client was killed and its root frozen. The worker had ended its task at once. It may be one of [the gaps behind frozen servers](cancellation-and-memory-have-remaining-gaps.md). 76 repeats passed. An idle replica behind a frozen root showed 8 KB for a moment, six times in 48 s of polling three replicas, and never for two readings. The test takes a single reading once its limit has passed, so such a moment can fail it, but only if the nodes before it have used up the 4 s. By reading, a root that freezes in the middle of a call's message would also hold that call's memory until the link times out. Neither is shown to be the cause.
+- At a load of 140 to 250, `TestAKilledExportIsFreedBehindAnyRoot` found that one replica still held memory 4 s after an in-cluster export's client was killed and its root frozen. The worker had ended its task at once. It may be one of [the gaps behind frozen servers](cancellation-and-memory-have-remaining-gaps.md). 76 repeats passed. It then failed once in 74 more, at a load of 250 to 430. By the root's log, that was in the round of an export through the root, and the leaves were free. Load may have made that root seem to pause earlier, which leaves its repeated streams unwatched. The test now prints each node's bytes and streams, which would tell. An idle replica behind a frozen root showed 8 KB for a moment, six times in 48 s of polling three replicas, and never for two readings. The test takes a single reading once its limit has passed, so such a moment can fail it, but only if the nodes before it have used up the 4 s. By reading, a root that freezes in the middle of a call's message would also hold that call's memory until the link times out. Neither is shown to be the cause.
 - At a load of 200, `sluice up` found a mid dead half a second after its start, with no line in its log (`TestUpAddsQueryServersToARunningCluster`). The kernel logged no kill for memory, and no code of the project signals a bare process id.
 
 **Cause.** Unknown. **Fix.** None yet. **Test.** None is expected to fail.
