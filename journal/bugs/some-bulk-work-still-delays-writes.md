@@ -8,6 +8,8 @@
 Beside nights, that of writes was [1.5 to 2.05 times on eight cores, and 3.0 to 4.2 times on 32](../beside-the-last-release.md#the-night-beside-writes) that the senders shared.
 Where a night's reads and uploads share one full link of 1 Gbit/s, it is six to seven times, as it was before.
 
+An independent tester (a model) ran 1.5 billion series on 80 shards in three sites, with cb4f9845. The night took 43% of the writes there, and made small queries four times as slow.
+
 **Cause.** That work runs in the tree's own processes, where it can only yield between slices. Garbage collection and the copying of frames do not yield at all. On a slow link the reads pass their bound by up to four frames, and uploads pass no bound.
 
 **Fix.** None yet. Bulk work now [pauses on a shared core](../few-large-tasks.md#writes-beside-bulk-work), but the percentile has not been measured again. Workers could serve the subtrees of such exports. Pacing the uploads gained little.
