@@ -19,7 +19,7 @@ The rule says how a table is read, and nothing looked at the result. Most misrea
 | What must hold | Where | It ends |
 |---|---|---|
 | Each number in a column of readings is a sample, or is named by `--absent`, or stands in a row with a word that marks it. | `mapping/account.go` | Merged dates |
-| A skipped row with only numbers has its columns' sums. No reading follows one with words for those columns. | `mapping/body.go` | Lost times, and second headers |
+| A skipped row with numbers and no sure caption has its columns' sums or statistics. No reading follows one with words for those columns. | `mapping/body.go` | Lost times, and second headers |
 | The zone's clocks show each saved instant as its row does. Rows that are spelt differently are different instants. | `spellback.go` | Winter time all year, taken for ends of intervals |
 | The step across the clocks' step back agrees with the others. A long day has more periods. A day's rows are in order from its stated start. | `repeatedhour.go`, `mapping/longdays.go`, `dayend.go` | Repeated rows, periods by the clock, and gas days |
 | A pattern gives the same labels however greedily it is matched. | `mapping/title.go` | Merged substations |
@@ -37,6 +37,7 @@ With the eleven mended, its first 800 sheets found two more faults. A printed `-
 ## What failed, and wrong guesses
 
 - **Refusing every unmarked row of numbers between readings.** A table recorded from 94bc2de8 has a subtotal without a caption. Adding the columns up tells those from readings, and also guards the last rows of a table, which the first design had taken for a footer.
+- **Trusting any word as a caption.** A second tester lost readings labelled `max`, or timed `noon`. [The numbers must now bear most words out](bugs/a-word-passed-readings-off-as-totals.md). The generated test had none of those forms, and now has 57 more sheets with them.
 - **Making `--interval-end` move the time of `--day-start` to the next date.** Rejected before it was built. The last release printed `--day-start 07:00` for the same files, and the 07:00 of those jobs would have moved. A question changes no job that works.
 - **Requiring that no printed command loses a reading.** One whose comment is false, such as a wrong zone, can put equal readings on one instant, and nothing shows that. The test requires it only where readings differ.
 

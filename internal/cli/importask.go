@@ -67,7 +67,7 @@ func (f *importFlags) workingChoices(cmd *cobra.Command, question *mapping.Quest
 		switch further, ok := errors.AsType[*mapping.Question](err); {
 		case ok && further.Choices != nil && answers < maxAnswers:
 			for _, answer := range further.Choices {
-				if mayMerge && slices.Contains(answer.Flags, "--duplicates") {
+				if mayMerge && slices.Contains(answer.Flags, "--duplicates") || reopens(choice, answer) {
 					obstacle = cmp.Or(obstacle, err)
 				} else {
 					try(choice.And(answer), answers+1, mayMerge || further.MayMerge)
@@ -86,6 +86,12 @@ func (f *importFlags) workingChoices(cmd *cobra.Command, question *mapping.Quest
 	}
 	working = append(working, lossy...)
 	return working[:min(len(working), maxCommands)], obstacle
+}
+
+// reopens reports whether an answer says what a choice has said already, or gives it a second zone.
+func reopens(choice, answer mapping.Choice) bool {
+	isNew := func(word string) bool { return !slices.Contains(choice.Flags, word) }
+	return len(answer.Flags) == 1 && !isNew(answer.Flags[0]) || slices.Contains(answer.Flags, "--tz") && !isNew("--tz")
 }
 
 // trialConfig returns the configuration of the command with more flags, for reading the first rows of its tables.

@@ -23,10 +23,14 @@ func TestAGeneratedSheetGivesItsSamplesOrNothing(t *testing.T) {
 	if long.Short() {
 		count /= 20
 	}
-	for seed := range uint64(count) {
+	for seed := range uint64(count + count/4 + len(oddForms)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s, dir := newSheet(seed), t.TempDir()
+			generate := newSheet
+			if seed >= uint64(count) {
+				generate = newOddSheet
+			}
+			s, dir := generate(seed), t.TempDir()
 			u := &sheetUser{T: t, sheet: s, cluster: newEmptyCluster(t), path: filepath.Join(dir, "t.csv"), want: s.samples("")}
 			writeTable(t, u.path, s.text)
 

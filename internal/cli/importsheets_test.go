@@ -305,8 +305,9 @@ func (s *sheet) samples(labels string) string {
 	for _, row := range s.rows {
 		for _, r := range row.readings {
 			name := strings.TrimPrefix(fmt.Sprintf("__name__=%q,", r.name), `__name__="-",`)
+			series := strings.TrimSuffix(fmt.Sprintf("%smeter=%q", name, row.meter), `,meter=""`)
 			if r.name != "" {
-				lines = append(lines, fmt.Sprintf("{%smeter=%q%s} %s %v\n", name, row.meter, labels, r.at.UTC().Format(time.RFC3339), r.value))
+				lines = append(lines, fmt.Sprintf("{%s%s} %s %v\n", series, labels, r.at.UTC().Format(time.RFC3339), r.value))
 			}
 		}
 	}

@@ -47,7 +47,7 @@ func TestTablesCatchMutants(t *testing.T) {
 		"a header is a remark":       {"cli", generated, mapping + "/body.go", "case names != nil &&", "case false && names != nil &&"},
 		"a repeat is a step back":    {"cli", generated, here + "/repeatedhour.go", "mayBeOnePass := stepsBack &&", "mayBeOnePass := false && stepsBack &&"},
 		"no day ends at its start":   {"cli", generated, mapping + "/question.go", "if !isInDoubt {", "if true || !isInDoubt {"},
-		"any row has totals":         {here, "TestEveryNumberIsSavedOrAccountedFor", mapping + "/body.go", "!w.addsUp(at)", "false"},
+		"any row has totals":         {here, "TestEveryNumberIsSavedOrAccountedFor", mapping + "/body.go", "at.numbers != nil && w.addsUp(at):", "at.numbers != nil:"},
 		"no time is spelt back":      {here, "TestAnInstantMustSpellItsOwnRow", here + "/spellback.go", "if s.Offset == c.offset ||", "if true ||"},
 		"an id is a reading":         {here, madeUp, mapping + "/refusals.go", "return v.hasOther && v.hasFraction", "return true"},
 		"a lone range is an offset":  {"cli", scripts, mapping + "/dash.go", `l.AfterDash == "" && ranges && offsets`, "false"},

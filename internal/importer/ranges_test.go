@@ -132,3 +132,11 @@ func TestTheOffsetOfAnEndDoesNotReachAcrossAChangeOfTheClocks(t *testing.T) {
 		})
 	}
 }
+
+func TestAFixedOffsetIsNotMovedByTheClocks(t *testing.T) {
+	const text = "time,kw\n2026-10-24 20:00 - 00:00 +01:00,1.5\n2026-10-25 00:00 - 04:00 +01:00,2.5\n"
+	for zone, want := range map[string]string{"Europe/Oslo": "![--tz '+01:00']", "Etc/GMT-1": `{__name__="kw"} 19:00=1.5 23:00=2.5`} {
+		got, _ := delivered(t, pipedIn(t, zone, text))
+		require(t, got, want)
+	}
+}

@@ -79,3 +79,14 @@ func TestAYearOfTwoDigitsGetsItsCentury(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyCellsDoNotMakeALongDay(t *testing.T) {
+	text := "date,period,kw\n"
+	for n := 1; n <= 24; n++ {
+		text += fmt.Sprintf("2026-10-25,%d,%d.5\n", n, n)
+	}
+	cfg := pipedIn(t, "Europe/Oslo", text+"2026-10-25,25,\n")
+	cfg.Mapping.Period = time.Hour
+	got, _ := delivered(t, cfg)
+	require(t, got, "!that day has 24 periods")
+}

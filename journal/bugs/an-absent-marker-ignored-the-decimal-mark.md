@@ -8,6 +8,6 @@
 
 **Cause.** Markers were always read with a decimal point.
 
-**Fix.** A marker is read with the table's mark, and with its own only if it does not fit that.
+**Fix.** A marker is read with the table's mark, and with its own only if it does not fit that. That alone saved `-999,999` as a reading under `--absent -999.999`, which a second tester found. So where a marker fits in both ways and a cell has its other meaning, import asks.
 
 **Test.** `TestAMarkerIsReadWithTheTablesDecimalMark` in `internal/importer`.

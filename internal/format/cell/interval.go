@@ -86,14 +86,37 @@ func (e RangeError) Error() string {
 	return fmt.Sprintf("the range has an offset only after its end, and in %v the clocks change to that within it", e.Zone)
 }
 
+// RangeOffsets says how the offsets after the ends of some ranges compare with a zone's clocks.
+type RangeOffsets struct {
+	// HasMoved says that the zone has given a start another offset than its end's, which is Offset.
+	HasMoved bool
+	Offset   int64
+	// HasOtherOffset says that an end has an offset which the zone does not have at that time.
+	HasOtherOffset bool
+}
+
+// Add adds what other ranges have shown.
+func (r *RangeOffsets) Add(other RangeOffsets) {
+	if other.HasMoved {
+		r.HasMoved, r.Offset = true, other.Offset
+	}
+	r.HasOtherOffset = r.HasOtherOffset || other.HasOtherOffset
+}
+
 // startOfRange returns the instant of a start that has the offset of its end. Only a zone can say whether the offset
 // holds for both. If Location does not have it at the end, and the clocks of any other zone change to it, that is an error.
 func (z *Zone) startOfRange(t Time) (int64, error) {
 	if z.Location != nil {
 		_, at := z.at(t.Millis + t.span)
 		_, before := z.at(t.Millis + t.span - 1)
-		if start, ok := startBeforeChange(t, z.Location); ok || at == t.Offset || before == t.Offset {
+		if start, ok := startBeforeChange(t, z.Location); ok {
+			z.Ranges.HasMoved, z.Ranges.Offset = true, t.Offset
 			return start, nil
+		} else if at == t.Offset || before == t.Offset {
+			return start, nil
+		}
+		if _, atStart := z.at(t.Millis); atStart != t.Offset { // or the range only runs past midnight
+			z.Ranges.HasOtherOffset = true
 		}
 	}
 	for _, location := range changingZones()[t.Offset] {

@@ -10,6 +10,9 @@ const DayMillis = 24 * 60 * 60 * 1000
 
 // A Zone turns local times into instants. It is for one goroutine.
 type Zone struct {
+	// Ranges says what Instant has met so far.
+	Ranges RangeOffsets
+
 	// Location is nil for UTC.
 	Location *time.Location
 	// IntervalEnd says that local times end their intervals, so that the instant at which the clocks change

@@ -34,7 +34,7 @@ func (m *mapper) accountFor(row int, samples []Sample) error {
 		return nil
 	}
 	numbers := filter(m.values, func(c *column) bool { return m.holdsReading(c, row) })
-	if saved >= len(numbers) || saved == 0 && (m.isCaptioned(row) || m.isBare(row)) {
+	if saved >= len(numbers) || saved == 0 && (m.captionOf(row) != noCaption || m.isBare(row)) {
 		return nil
 	}
 	return m.lostReading(numbers[0], row)
@@ -58,32 +58,57 @@ func (m *mapper) holdsReading(c *column, row int) bool {
 	return err != nil || !m.isAbsentNumber(vector, v)
 }
 
-// totalWord matches what stands before the totals of a table, or of one of its days.
-var totalWord = regexp.MustCompile(`(?i)^((grand|sub|daily) ?)?(total[set]?|totaal|sum|summ[ae]|suma|somme|gesamt|average|avg|mean|min(imum)?|max(imum)?|count):?$`)
+// A caption says how surely its words mark a row as one without readings. The surest comes last.
+type caption int
 
-// isCaptioned reports whether a word says that a row has no readings: any word in place of its time, or elsewhere
-// one like Total, or one that the user has named.
-func (m *mapper) isCaptioned(row int) bool {
+const (
+	noCaption caption = iota
+	// A statisticCaption, like max, and a sumCaption, like "m1 Total", may also name a series. The numbers must bear them out.
+	statisticCaption
+	sumCaption
+	// An unknownCaption is any word in place of the time. Between readings, the numbers must bear it out.
+	unknownCaption
+	// A sureCaption is Total, a word like Mean in place of the time, a comment, or a word that the user has named.
+	sureCaption
+)
+
+func (m *mapper) captionOf(row int) (surest caption) {
 	if m.mayHaveMisspeltTime(row) {
-		return false
+		return noCaption
 	}
-	return slices.ContainsFunc(m.columns, func(c *column) bool {
-		switch text := m.text(c, row); {
-		case c.folder || c.holdsReadings() || cell.IsAbsent(text):
-			return false
-		case c == m.times.main || c == m.times.year || c == m.times.clock:
-			return isWord(text)
-		case totalWord.MatchString(text):
-			return !c.role.isLabel() || len(c.sample) < 2 || !c.all(totalWord.MatchString) // or its series are called min and max
-		default:
-			return slices.Contains(m.Absent, text)
-		}
-	})
+	for _, c := range m.columns {
+		surest = max(surest, m.captionIn(c, m.text(c, row)))
+	}
+	return surest
 }
 
-// isWord is false for a ditto mark, and for what programs write where they have lost a time.
+func (m *mapper) captionIn(c *column, text string) caption {
+	isTime := c == m.times.main || c == m.times.year || c == m.times.clock
+	switch {
+	case c.folder || c.holdsReadings() || cell.IsAbsent(text):
+		return noCaption
+	case slices.Contains(m.Absent, text), isTime && (hasWord(text, totalWord) || strings.HasPrefix(text, "# ")):
+		return sureCaption
+	case isTime && isWord(text):
+		return unknownCaption
+	case isTime:
+		return noCaption
+	case sumWord.MatchString(text) && (len(c.sample) < 2 || !c.role.isLabel() || !c.all(totalWord.MatchString)): // or its series are called min and sum
+		return sureCaption
+	case hasWord(text, sumWord):
+		return sumCaption
+	case hasWord(text, totalWord):
+		return statisticCaption
+	}
+	return noCaption
+}
+
+// timeInWords matches the words for a time of day, and what programs write where they have lost a time.
+var timeInWords = regexp.MustCompile(`(?i)^(#|(NaT|undefined|unknown|error|invalid( ?(date|time|datetime|timestamp))?|(12 )?(noon|midday|midnight))$)`)
+
+// isWord is false for a ditto mark, and for a timeInWords.
 func isWord(text string) bool {
-	return strings.ContainsFunc(text, unicode.IsLetter) && !cell.IsNumber(text) && text != "NaT" && text[0] != '#' || strings.HasPrefix(text, "# ")
+	return strings.ContainsFunc(text, unicode.IsLetter) && !cell.IsNumber(text) && !timeInWords.MatchString(text) || strings.HasPrefix(text, "# ")
 }
 
 // mayHaveMisspeltTime is true for "14 Mai 2027". It is false for "Total 2027", for "TOA5", with which loggers begin

@@ -150,7 +150,7 @@ func (m *mapper) gatherLabels(row int) error {
 }
 
 // roundedID matches what a spreadsheet makes of a number with 12 digits or more.
-var roundedID = regexp.MustCompile(`^[1-9]([.,]\d+)?[eE]\+(1[1-9]|[2-9]\d)$`)
+var roundedID = regexp.MustCompile(`^[1-9](([.,]\d+)?[eE]\+|[.,]\d+[eE])0?(1[1-9]|[2-9]\d)$`)
 
 // isRoundedID reports whether a label's cell has too few digits to tell it from its neighbours.
 func (m *mapper) isRoundedID(c *column, row int) bool {

@@ -1,12 +1,10 @@
 package mapping
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
-	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
 )
 
@@ -41,7 +39,8 @@ type layout struct {
 	// unsaved is Facts.Unsaved.
 	unsaved string
 	// absentNumbers are those of Options.Absent that are numbers.
-	absentNumbers []float64
+	absentNumbers   []float64
+	doubtfulMarkers []doubtfulMarker
 }
 
 // newLayout gives the columns their roles, and checks those against the first rows. isWhole says that no others follow.
@@ -65,23 +64,6 @@ func newLayout(schema table.Schema, first head, isWhole bool, o Options) (l *lay
 	}
 	l.readAbsentNumbers()
 	return l, nil
-}
-
-// readAbsentNumbers reads Options.Absent with the table's decimal mark, and what does not fit that with its own.
-func (l *layout) readAbsentNumbers() {
-	if l.Absent == nil {
-		return
-	}
-	known := cell.Dialect{Decimal: cmp.Or(l.Dialect.Decimal, l.shownDialect().Decimal)}
-	for _, text := range l.Absent {
-		number, err := (&cell.Parser{Known: known, PreferPoint: prefersPoint(l.schema)}).Number(text)
-		if err != nil {
-			number, err = new(cell.Parser).Number(text)
-		}
-		if err == nil {
-			l.absentNumbers = append(l.absentNumbers, number)
-		}
-	}
 }
 
 func (l *layout) isCSV() bool { return l.schema.Delimiter != 0 }

@@ -16,6 +16,12 @@ type longDays map[int64]periodRange
 
 type periodRange struct{ least, greatest int }
 
+// An extraPeriod is one that only a long day has. It counts once it has a reading, since a form may have its cells on every day.
+type extraPeriod struct {
+	day, start int64
+	number     int
+}
+
 func (d *longDays) add(day int64, periods periodRange) {
 	if *d == nil {
 		*d = make(longDays)

@@ -47,6 +47,7 @@ type Reader struct {
 	footer   []string
 	body     bodyWatch
 	longDays longDays
+	ranges   cell.RangeOffsets
 }
 
 // A blockJob maps one block.
@@ -183,7 +184,10 @@ func (r *Reader) Next(ctx context.Context) (*Samples, error) {
 		r.firstUntimed = r.locate(j.batch, r.counts.Rows, j.samples.firstUntimed)
 	}
 	if at := r.body.add(j.samples); at != nil {
-		return nil, fmt.Errorf("%s: %w", Place("", at.line, r.IsCSV()), at.fault)
+		return nil, at.errorIn(r)
+	}
+	if r.ranges.Add(j.samples.ranges); r.ranges.HasMoved && r.ranges.HasOtherOffset {
+		return nil, askAboutFixedOffset(r.layout.Zone, r.ranges.Offset)
 	}
 	if err := r.checkHeadings(j.samples); err != nil {
 		return nil, err
@@ -205,6 +209,9 @@ func (r *Reader) end(err error) error {
 	}
 	if r.counts.Untimed > 0 && r.counts.Untimed == r.counts.Rows {
 		return fmt.Errorf("no row has a time: %w", r.firstUntimed)
+	}
+	if at := r.body.end(); at != nil {
+		return at.errorIn(r)
 	}
 	if doubts := r.layout.unprovenDoubts(r.unproven); doubts != nil {
 		return r.layout.askAboutRoles(doubts)

@@ -183,7 +183,7 @@ func (r rules) roleOf(c *column) (_ Role, presumed bool) {
 		return Drop, false
 	case n.isLabel() && r.allLabels == nil, c.folder, strings.EqualFold(c.header, metricName):
 		return r.unlessOmitted(Label, r.statesLabels), false
-	case n.isID() && r.hasOnlyID:
+	case n.isID() && r.hasOnlyID && len(c.sample) > 0:
 		return Label, false
 	case n.is(zoneNames) && !r.times.hasZone: // it may say that the times are local, so only its own statement leaves it out
 		return "", false

@@ -58,8 +58,9 @@ type Samples struct {
 	// skipped has the Untimed rows.
 	skipped       []skippedRow
 	interruptions []interruption
-	// sums has one for each column of readings.
-	sums     []float64
+	// tallies has one for each column of readings, of those below the last interruption.
+	tallies  []tally
+	ranges   cell.RangeOffsets
 	longDays longDays
 	// firstTimed and lastTimed are the lines of rows with a time, or 0 if there is none.
 	firstTimed, lastTimed int64
@@ -95,6 +96,7 @@ type mapper struct {
 	doubt error
 	// headerLines has the repeats of the header that are yet to come.
 	headerLines []int64
+	extra       extraPeriod
 
 	// Rows often repeat the time or the labels of the one before.
 	lastTimeText, lastClockText string
@@ -129,7 +131,7 @@ func (e rowError) Unwrap() error { return e.error }
 func (r *Reader) mapBatch(batch *table.Batch, parser cell.Parser) (_ *Samples, _ cell.Dialect, err error) {
 	m := newMapper(r.layout, batch, parser)
 	m.keyCache, m.headerLines = &r.keyCache, batch.HeaderLines
-	m.out = Samples{List: make([]Sample, 0, len(batch.Lines)*len(m.values)), sums: make([]float64, len(m.values))}
+	m.out = Samples{List: make([]Sample, 0, len(batch.Lines)*len(m.values)), tallies: make([]tally, len(m.values))}
 	m.out.Rows = int64(len(batch.Lines))
 	for row, line := range batch.Lines {
 		m.noteHeaders(line)
@@ -147,6 +149,7 @@ func (r *Reader) mapBatch(batch *table.Batch, parser cell.Parser) (_ *Samples, _
 		}
 	}
 	m.noteHeaders(math.MaxInt64)
+	m.out.ranges = m.zone.Ranges
 	return &m.out, m.parser.Known, m.doubt
 }
 
@@ -198,7 +201,10 @@ func (m *mapper) mapRow(row int) error {
 			return zoneErr
 		default:
 			if m.out.List = append(m.out.List, s); !s.Absent && !math.IsNaN(s.Value) {
-				m.out.sums[i] += s.Value
+				m.out.tallies[i].add(s.Value)
+			}
+			if e := m.extra; e.number != 0 && e.start == s.Time {
+				m.out.longDays.add(e.day, periodRange{e.number, e.number})
 			}
 		}
 	}
@@ -280,6 +286,9 @@ func (m *mapper) value(c *column, row int) (v float64, absent bool, err error) {
 		v, absent, err = m.parseValue(c, vector.Text(row))
 	}
 	absent = absent || err == nil && m.isAbsentNumber(vector, v)
+	if !absent && err == nil && m.doubtfulMarkers != nil {
+		err = m.checkMarkers(vector, v)
+	}
 	// An export has no absent samples, so a null in pandas's copy of one was a NaN.
 	if absent && m.schema.FromPandas && m.allLabels != nil && c.words.isValue() {
 		v, absent = math.Float64frombits(series.PlainNaN), false

@@ -254,8 +254,10 @@ func (m *mapper) startOfPeriod(day cell.Time, n int) (cell.Time, error) {
 			q.Choices = []Choice{periodsByClock}
 		}
 	}
-	if next-midnight > cell.DayMillis {
+	if next-midnight > cell.DayMillis && start < midnight+cell.DayMillis {
 		m.out.longDays.add(day.Written()-cell.DayMillis, periodRange{n, n})
+	} else if next-midnight > cell.DayMillis {
+		m.extra = extraPeriod{day.Written() - cell.DayMillis, start, n}
 	}
 	return cell.Time{Millis: start, Offset: offset}, cmp.Or(err, nextErr)
 }

@@ -244,6 +244,16 @@ func (m *mapper) askAboutInstant(t cell.Time, cause error) error {
 	return q
 }
 
+// askAboutFixedOffset is for a table whose offsets do not follow a zone's clocks, which then can't say when a range starts.
+func askAboutFixedOffset(zone *time.Location, offset int64) error {
+	return &Question{
+		Reason: fmt.Sprintf("the clocks of %v change to %s within a range that has an offset only after its end, "+
+			"and other rows have offsets that do not follow those clocks", zone, formatOffset(offset)),
+		Choices:  []Choice{inFixedZone(offset)},
+		MayMerge: true,
+	}
+}
+
 func inZone(name string) Choice { return Choice{"times in " + name, []string{zoneFlag, name}} }
 
 func inFixedZone(offset int64) Choice {
