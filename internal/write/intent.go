@@ -22,6 +22,7 @@ import (
 //     ticket. If such an intent lapses, the edit fails, since the client may have given up by then.
 //   - Any other edit runs until it is answered or withdrawn. Each attempt of a call declares an intent of its own, and then
 //     checks that its requests are still unanswered. If that intent lapses, the next attempt declares another.
+//     A request with a [ClientCheck] also asks its client, and so needs no withdrawal to be safe.
 //
 // A leader of release cb4f9845 knows no intents, and gets edits without them.
 
@@ -41,13 +42,13 @@ func declarationsOf(ctx context.Context) declarations {
 	return declared
 }
 
-// declareAll declares an edit to the leaders of its shards.
-func (c *Coordinator) declareAll(ctx context.Context, t *table, e Edit) (declarations, error) {
+// declareAll declares an edit to the leaders of its shards, for the lifetime of its ticket.
+func (c *Coordinator) declareAll(ctx context.Context, t *table, e Edit, lifetime time.Duration) (declarations, error) {
 	var mu sync.Mutex
 	scopes, declared := scopesByShard(t.topology, e.Scope), declarations{}
 	err := t.callEach(ctx, scopes, func(call *call) error {
 		intent := intentOf(scopes[call.shard.number], c.hasher)
-		intent.Lifetime, intent.IsDeletion = e.lifetime()+callTimeout, e.IsDeletion
+		intent.Lifetime, intent.IsDeletion = lifetime+callTimeout, e.IsDeletion
 		_, reply, err := call.askLeader(ctx, wire.Declare, encodeIntent(intent))
 		if err != nil && !wire.IsUnreadable(err) {
 			return err
@@ -159,6 +160,7 @@ func (c *call) nameIntents(
 	for i := len(sent); i < len(header.Parts); i++ {
 		header.Parts[i].End = uint32(at - c.payloadAt)
 	}
+	checkClients(ctx, carried)
 	if slices.ContainsFunc(carried, (*request).isOver) { // its client may have had the answer before the intent was open
 		c.server.endAll(declarations{c.shard.number: own})
 		return 0, false, true

@@ -26,6 +26,8 @@ type request struct {
 	quota *token.SeriesQuota
 	// declared is set for an edit with a ticket.
 	declared declarations
+	// checkClient is set for one whose client can show that it still waits.
+	checkClient ClientCheck
 	// watch and permit are set for an edit that belongs to none.
 	watch   *timing.Watch
 	permit  *permit
@@ -54,6 +56,7 @@ func newRequest(attempt withdrawal.Attempt, source Source) *request {
 // requestFrom returns the request of ctx's client.
 func requestFrom(ctx context.Context, source Source) *request {
 	r := newRequest(AttemptOf(ctx), source)
+	r.checkClient, _ = ctx.Value(clientCheckKey{}).(ClientCheck)
 	if r.declared = declarationsOf(ctx); r.attempt == (withdrawal.Attempt{}) {
 		r.watch, r.permit = watchOf(ctx), permitOf(ctx)
 	}

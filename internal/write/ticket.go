@@ -29,6 +29,9 @@ const (
 	ticketLifetime = 8 * time.Second
 	// slowestUpload is in bytes a second. A proxy that buffers a body hides how long that took.
 	slowestUpload = 64 << 10
+	// A named attempt may be one of many that share a slow link, as those of an import do. It can be withdrawn, and its
+	// intents guard it for any time. So its ticket allows for slowestShare, up to maxNamedLifetime.
+	slowestShare, maxNamedLifetime = 1 << 10, 15 * time.Minute
 	// oneCallBytes is a body that nearly always fits one call.
 	oneCallBytes = 1 << 10
 )
@@ -62,8 +65,12 @@ type Edit struct {
 }
 
 // lifetime returns that of its ticket, which includes the time to send it again.
-func (e Edit) lifetime() time.Duration {
-	return ticketLifetime + max(e.Upload.Truncate(time.Second), time.Duration(e.BodyBytes/slowestUpload)*time.Second)
+func (e Edit) lifetime(isNamed bool) time.Duration {
+	upload := max(e.Upload.Truncate(time.Second), time.Duration(e.BodyBytes/slowestUpload)*time.Second)
+	if isNamed {
+		upload = max(upload, min(time.Duration(e.BodyBytes/slowestShare)*time.Second, maxNamedLifetime))
+	}
+	return ticketLifetime + upload
 }
 
 // WithTicket runs an edit if ticket is valid for it. Otherwise it returns a *TicketError, unless the edit is refused whole anyway.
@@ -94,12 +101,13 @@ func (c *Coordinator) WithTicket(ctx context.Context, ticket string, e Edit) err
 		}
 	}
 	var err error
-	if grant.Intents, err = c.declareAll(ctx, t, e); err != nil {
+	lifetime := e.lifetime(isNamed)
+	if grant.Intents, err = c.declareAll(ctx, t, e, lifetime); err != nil {
 		return err
 	}
 	next := wire.Ticket{Name: rand.Text() + "." + c.cfg.Name, Request: e.Hash}
-	c.tickets.issue(next, e.lifetime(), grant)
-	return &TicketError{cause, next.Name, e.lifetime()}
+	c.tickets.issue(next, lifetime, grant)
+	return &TicketError{cause, next.Name, lifetime}
 }
 
 // runWithTicket spends a ticket on an edit. It returns either why that needs a new one, or else the edit's outcome.

@@ -48,6 +48,24 @@ func TestATicketLastsForASlowUpload(t *testing.T) {
 	}
 }
 
+// Sixteen requests of an import share 1 Mbit/s, behind a proxy that buffers them.
+func TestATicketOfANamedAttemptLastsForAnUploadOnASharedLink(t *testing.T) {
+	for _, bytes := range []int{70 << 10, 212 << 10, 1 << 20} {
+		withCluster(t, 1, func(f *fakeCluster) {
+			ctx, e := WithAttempt(f.t.Context(), withdrawal.Attempt{Epoch: withdrawal.FirstEpoch}), f.replacing(scrape(0, 1, 1, 1))
+			e.BodyBytes = bytes
+			refusal, ok := errors.AsType[*TicketError](f.WithTicket(ctx, "new", e))
+			if !ok {
+				t.Fatal("its first request gets no ticket")
+			}
+			time.Sleep(time.Duration(16*bytes) * time.Second / 125_000)
+			if err := f.WithTicket(ctx, refusal.Ticket, e); err != nil {
+				t.Errorf("%d bytes get %v", bytes, err)
+			}
+		})
+	}
+}
+
 func TestATicketOfANamedAttemptWorksOnce(t *testing.T) {
 	withCluster(t, 1, func(f *fakeCluster) {
 		ctx, e := WithAttempt(f.t.Context(), withdrawal.Attempt{Epoch: withdrawal.FirstEpoch}), f.replacing(scrape(0, 1, 1, 1))
@@ -213,6 +231,18 @@ func TestALeaseWaitsOnlyForThoseThatItMayMeet(t *testing.T) {
 			time.Sleep(leaseTime / 2)
 			if later, _ := line.answer(nil, second); atOnce == c.waits || !later {
 				t.Errorf("case %d is granted at once: %t, and after the first has expired: %t", i, atOnce, later)
+			}
+		})
+	}
+}
+
+func TestAReplacementWhoseClientHasGivenUpChangesNothing(t *testing.T) {
+	for _, answer := range []error{nil, errors.New("the client is gone")} {
+		withCluster(t, 1, func(f *fakeCluster) {
+			ctx := WithAttempt(f.t.Context(), withdrawal.Attempt{Epoch: withdrawal.FirstEpoch})
+			_, err := f.Replace(WithClientCheck(ctx, func(context.Context) error { return answer }), scrape(0, 1, 1, 1))
+			if isSaved := f.shards[0].entries > 0; !errors.Is(err, answer) || isSaved != (answer == nil) {
+				t.Errorf("after the check's answer %v, the replacement gets %v, and is saved: %t", answer, err, isSaved)
 			}
 		})
 	}

@@ -55,6 +55,8 @@ type Day struct {
 	Sources []string `json:"sources,omitempty"`
 	// Attempt is the name under which the driver can withdraw the task's writes.
 	Attempt string `json:"attempt,omitempty"`
+	// Echoes says that the driver answers a Status's Challenge. One of release cb4f9845 does not.
+	Echoes bool `json:"echoes,omitempty"`
 }
 
 // IsPatch reports whether d adds to earlier files.

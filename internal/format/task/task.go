@@ -132,6 +132,8 @@ type Poll struct {
 	Sources []string `json:"sources,omitempty"`
 	// ListBytes is how much of the list of series the driver has.
 	ListBytes int `json:"list_bytes,omitempty"`
+	// Echo repeats the Challenge of the last Status.
+	Echo string `json:"echo,omitempty"`
 }
 
 // Add puts a signature into p.
@@ -171,4 +173,6 @@ type Status struct {
 	Unsigned []s3.Digest `json:"unsigned,omitempty"`
 	// List is some of the list of series, from the poll's ListBytes on.
 	List []byte `json:"list,omitempty"`
+	// Challenge is a random text for the next Poll to echo. That shows that the driver still waited when the text was drawn.
+	Challenge string `json:"challenge,omitempty"`
 }

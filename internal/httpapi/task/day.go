@@ -46,6 +46,7 @@ func (s *server) scan(ctx context.Context, req stream.Query, who query.Client) i
 }
 
 // restore runs a job whose writes all belong to one attempt. Its driver withdraws that if it gets no answer.
+// A driver that is killed or cut off cannot, so each call of a replacement first makes sure that the driver still waits.
 func (s *server) restore(ctx context.Context, t task.Task, job *daytask.Job) (task.Outcome, error) {
 	attempt, err := withdrawal.Parse(job.Attempt)
 	if err != nil {
@@ -55,6 +56,9 @@ func (s *server) restore(ctx context.Context, t task.Task, job *daytask.Job) (ta
 	if job.Action == task.Replace {
 		kind = wire.Replace
 		s.Log.Warn("an operator replaces samples from a backup", "id", fmt.Sprintf("%.64s", t.Job), "start", job.From, "end", job.To)
+	}
+	if job.Echoes {
+		ctx = write.WithClientCheck(ctx, func(ctx context.Context) error { return s.worker.AwaitDriver(ctx, t.ID) })
 	}
 	job.Save = func(ctx context.Context, records []byte) (task.Restored, error) {
 		result, err := s.Coordinator.SavePieces(write.WithAttempt(ctx, attempt), kind, records, int64(worker.SavingFactor*job.BatchBytes))

@@ -121,12 +121,13 @@ func (d *dispatcher) poll(ctx context.Context, stop context.CancelCauseFunc, wor
 			}
 			list = append(list, status.List...)
 			poll, err = signAll(ctx, poll.ID, work.sign, status.Unsigned)
+			poll.Echo = status.Challenge
 			d.send(ctx, func() error {
 				d.schedule.hear(work.attempt, status, time.Now())
 				return err
 			})
 		}
-		if len(status.Unsigned) == 0 && len(status.List) == 0 {
+		if len(status.Unsigned) == 0 && len(status.List) == 0 && status.Challenge == "" {
 			timing.Sleep(ctx, backoff.Next()-time.Since(asked))
 		}
 	}

@@ -147,7 +147,7 @@ func (p *Pool) prepare(ctx context.Context, a *taskAttempt) func() {
 	o := p.orders[a.lane]
 	day := o.Day
 	if day.Action.Saves() {
-		day.Attempt = p.Client.NewAttempt()
+		day.Attempt, day.Echoes = p.Client.NewAttempt(), true
 		p.unanswered[day.Attempt] = true
 	}
 	d := &dayAttempt{order: o, pool: p, call: call{

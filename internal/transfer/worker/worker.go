@@ -132,6 +132,7 @@ func (w *Worker) Poll(ctx context.Context, poll task.Poll) task.Status {
 	running := found.(*runningTask)
 	defer running.driver.notePoll(poll.Unwatch)()
 	running.signatures.accept(poll)
+	running.challenges.accept(poll.Echo)
 	if poll.Sources != nil {
 		running.renewSources(poll.Sources)
 	}
@@ -160,6 +161,7 @@ type runningTask struct {
 	driver     *driverWatch
 	sources    atomic.Pointer[[]string]
 	signatures *signatures
+	challenges challenges
 	list       *backlog
 	// news is signalled when the driver should have a status at once.
 	news chan struct{}
@@ -268,14 +270,14 @@ func (r *runningTask) sign(ctx context.Context, part s3.Digest) (s3.Signature, e
 	return signature, r.worker.CheckAddress(signature.URL)
 }
 
-// status is urgent if a part waits for its signature, or some of the list for the driver.
+// status is urgent if a part waits for its signature, a challenge for its echo, or some of the list for the driver.
 func (r *runningTask) status(poll task.Poll) (status task.Status, urgent bool) {
 	status.Unsigned, urgent = r.signatures.unsigned()
-	status.List = r.list.after(poll.ListBytes)
+	status.List, status.Challenge = r.list.after(poll.ListBytes), r.challenges.newest()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	status.Written, status.Ending = r.written, r.ending
-	return status, urgent || len(status.List) > 0
+	return status, urgent || len(status.List) > 0 || status.Challenge != ""
 }
 
 // CheckAddress reports why w may not write to the URL address.
