@@ -26,7 +26,7 @@ We first meant to derive an intent's name from its ticket, so that no server wou
 | The edit's entry carries the newer samples, and saves them again | The best for users, but a new kind of entry. A deletion freezes the memtable at its own index, so its entry cannot also add to the next one. Salvage, splits and the upgrade would all have to know it. |
 | Two entries, a deletion and a write | A leader can die with only the first committed, and a scan can run between them. |
 | Hold the whole call | Calls are shared, so one unused ticket would stop all of a shard's writes. |
-| **End the deletion at the shard's newest sample from before it began** | Kept, for writes that are later than that. They are spared, and do not wait. |
+| **End the deletion at its series' newest sample from before it began** | Kept, for writes that are later than that. They are spared, and do not wait. The shard's newest sample, which we took at first, [failed for senders that lag](bugs/a-live-series-that-lagged-could-not-be-deleted.md). |
 | **Defer the write's items, for up to 2 s** | Kept, for late and repeated samples. Servers already send deferred items again, also those of the last release. |
 
 The limit of 2 s is for the shard, and not for each intent. Otherwise a client that asks for ticket after ticket would defer a write for ever: with the limit taken out, one took 23 s in the simulation.
@@ -37,7 +37,7 @@ A replacement is never deferred, since two would wait for each other. It ends th
 An intent protects only if it was declared while the client still waited. A server knows that of its own answer, so it may declare one before each call. Only a second request shows it of a client behind a proxy.
 The commands withdraw an unanswered attempt, but cannot if they are killed or cut off. So they now ask for a ticket too, and send each replacement twice. A server of the last release ignores the request for a ticket, and carries out the first.
 
-A named attempt without a ticket still begins when it arrives, as do the tasks of `restore --replace`. Their senders withdraw them. Replicas and servers of the last release know no intents, so edits keep their old guarantee until all are upgraded.
+A named attempt without a ticket still begins when it arrives, and its sender withdraws it. We thought that enough for the tasks of `restore --replace` too, and [were wrong](bugs/a-failed-restore-replaced-a-later-write.md): their driver now echoes a challenge for each call. Replicas and servers of the last release know no intents, so edits keep their old guarantee until all are upgraded.
 
 ## Cost
 

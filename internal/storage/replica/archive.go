@@ -126,7 +126,9 @@ func (r *Replica) Attach(
 		if err != nil {
 			return counts, wire.Receipt{}, unavailable(err)
 		}
-		saved, err := s.propose(ctx, &proposal{verdict: v, request: gate, screening: screenAttachment(s, offered)})
+		p := &proposal{verdict: v, request: gate}
+		p.screenAttachment(s, offered)
+		saved, err := s.propose(ctx, p)
 		s.queue.pending.Close(v, s.store.Load().Applied())
 		if err == nil && saved.isStale {
 			err = awaitPassing(ctx, s, saved.position)

@@ -127,6 +127,27 @@ func TestALiveSeriesIsDeletedWithoutDelayingItsWrites(t *testing.T) {
 	})
 }
 
+func TestALiveSeriesThatLagsBehindItsShardIsDeleted(t *testing.T) {
+	edit := deleting(deletion("x", 0, series.MaxTime))
+	inShard(t, options{seed: 1}, func(s *shard) {
+		now := time.Now().UnixMilli()
+		forecast := point{"y", now + 24*time.Hour.Milliseconds()}
+		s.save(point{"x", daysAgo(3)}.with(1), point{"x", now - 6000}.with(1), forecast.with(1))
+		s.flush(A, B, C)
+		s.save(point{"x", now - 5000}.with(1))
+		ticket, want := s.offer(edit, 1, ""), values{forecast: 1}
+		for i := range int64(6) {
+			p := point{"x", now - 4000 + 1000*i}
+			if want[p] = 2; s.save(p.with(2)) > time.Second {
+				s.t.Error("broken promise: a live write waits for a ticket")
+			}
+			time.Sleep(time.Second)
+		}
+		s.requireLate(edit, ticket, false)
+		s.expect(want, A, B, C)
+	})
+}
+
 // A leader must count its files, and not only its memtable, when it says which samples are newer than all others.
 func TestAShortenedDeletionMissesNoSampleFromBeforeItsTicket(t *testing.T) {
 	inShard(t, options{seed: 1}, func(s *shard) {
@@ -162,6 +183,42 @@ func TestADeletionSparesAWriteOfItsOwnRound(t *testing.T) {
 		senders.Wait()
 		s.expect(values{live: 2, other: 2, {"y", daysAgo(1)}: 1}, A, B, C)
 	})
+}
+
+// The change is judged before the ticket is issued, and goes into the log afterwards.
+func TestAnEditSparesAWriteThatWaitedInTheLeaderWhenItBegan(t *testing.T) {
+	x, other := point{"x", daysAgo(0)}, point{"y", daysAgo(0)}
+	changes := map[string]func(*write.Coordinator, context.Context, []write.Series) (write.Result, error){
+		"write": (*write.Coordinator).Write, "replacement": (*write.Coordinator).Replace,
+	}
+	for kind, edit := range editsOf(x) {
+		for name, change := range changes {
+			t.Run(kind+" after a "+name, func(t *testing.T) {
+				inShard(t, options{seed: 1}, func(s *shard) {
+					want := values{{"x", daysAgo(1)}: 1, {"y", daysAgo(1)}: 1, x: 2, other: 2}
+					s.save(point{"x", daysAgo(1)}.with(1), point{"y", daysAgo(1)}.with(1))
+					endRound := s.impose(true, func(r route) bool { return r.method == wire.Raft })
+					var senders sync.WaitGroup
+					senders.Go(func() {
+						_, err := s.writers[1].Write(s.t.Context(), []write.Series{other.with(2)})
+						s.must(err)
+					})
+					time.Sleep(50 * time.Millisecond)
+					senders.Go(func() {
+						_, err := change(s.writers[0], s.t.Context(), []write.Series{x.with(2)})
+						s.must(err)
+					})
+					time.Sleep(50 * time.Millisecond)
+					edit.isNamed = true
+					ticket := s.offer(edit, 1, "")
+					endRound()
+					senders.Wait()
+					_ = s.deliver(edit, 1, ticket) // it may lapse
+					s.expect(want, A, B, C)
+				})
+			})
+		}
+	}
 }
 
 // keepWriting has a server repeat a sample without a pause. stop returns how long its slowest write took.

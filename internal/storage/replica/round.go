@@ -50,6 +50,10 @@ type proposal struct {
 	// screening has what its samples do to open intents, and lastTime is what its own intent allowed a deletion.
 	screening *intent.Screening
 	lastTime  int64
+	// showItems shows its samples to a further screening. If they meet an intent there, mayScreenAgain makes the proposal
+	// stale, since a new verdict can tell their keys and defer them.
+	showItems      func(*intent.Screening)
+	mayScreenAgain bool
 
 	size     int // of either, before any recheck
 	position raft.Position
@@ -270,6 +274,11 @@ func (s *session) startRound() {
 			p.done <- refusal
 			continue
 		}
+		missed := p.screenMissed()
+		if p.mayScreenAgain && missed.HasMet() {
+			p.done <- result{position: s.node.Status().Last, isStale: true}
+			continue
+		}
 		if p.verdict == nil {
 			p.position = s.queue.appendCommand(s.node, p.command)
 		} else if err := s.queue.appendVerdict(s.node, p); errors.Is(err, verdict.ErrStale) {
@@ -281,6 +290,7 @@ func (s *session) startRound() {
 		}
 		taken += size
 		p.screening.Apply()
+		missed.Apply()
 		s.applier.Expect(p.position, p.conclude)
 		if store.IsEdit(p.command) || store.IsWithdrawal(p.command) {
 			r.gate = p.position.Index

@@ -165,7 +165,7 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 	if req.Linger > 0 {
 		startBy = time.Now().Add(req.Linger)
 	}
-	for isRetry := false; ; isRetry = true {
+	for tries := 1; ; tries++ {
 		if refusal, refused := s.refuseLate(&req); refused {
 			return refusal.reply(), refusal.err
 		}
@@ -174,7 +174,8 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 				return wire.WriteReply{}, refusal(err)
 			}
 		}
-		p := &proposal{request: &req, frees: req.Kind == wire.Delete || req.Kind == wire.Withdraw, startBy: startBy, isRetry: isRetry}
+		p := &proposal{request: &req, frees: req.Kind == wire.Delete || req.Kind == wire.Withdraw, startBy: startBy}
+		p.isRetry, p.mayScreenAgain = tries > 1, req.Kind == wire.Samples && tries < maxScreenings
 		reply, isStale, err := s.attempt(ctx, p)
 		if err != nil || !isStale {
 			return reply, err

@@ -1,7 +1,12 @@
 package store
 
 import (
+	"context"
+	"io"
+
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/version"
 )
@@ -45,4 +50,32 @@ func (s *Store) NewestTime() int64 {
 		times = times.Hull(m.Extent().Times)
 	}
 	return times.End
+}
+
+// NewestTimeOf returns the time of the selected series' newest sample from start through end, or start-1 if they have none.
+// It takes a scan's memory.
+func (s *Store) NewestTimeOf(ctx context.Context, selectors []selector.Selector, start, end int64) (int64, error) {
+	selected, err := s.draftTombstone(selectors, start, end)
+	if err != nil {
+		return 0, err
+	}
+	req := stream.Request{Selectors: selectors, Start: start, End: end, Content: stream.Digests, Hidden: true}
+	source, err := s.Scan(stream.Scan{Request: req}, selected.Filter)
+	if err != nil {
+		return 0, err
+	}
+	defer source.Close()
+	for newest := start - 1; ctx.Err() == nil; {
+		switch record, err := source.Next(); {
+		case err == io.EOF: //nolint:errorlint // an error that only wraps it is a failure
+			return newest, nil
+		case err != nil:
+			return 0, err
+		case record.Kind() == stream.Digest || record.Kind() == stream.Piece:
+			newest = max(newest, record.Summary().MaxTime)
+		case record.Kind() != stream.Progress: // such as a loss, which may hide a sample
+			return end, nil
+		}
+	}
+	return 0, ctx.Err()
 }

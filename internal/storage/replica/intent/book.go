@@ -26,12 +26,15 @@ type Term struct{ Number, History uint64 }
 type Book struct {
 	mu   sync.Mutex
 	open []*intent // oldest first
+	// declared counts the intents that were ever opened.
+	declared uint64
 	// Writes have been deferred from holdingSince until lastHeld, without a pause of holdPause.
 	holdingSince, lastHeld time.Time
 }
 
 type intent struct {
 	id                       wire.IntentID
+	serial                   uint64 // Book.declared, including this one
 	term                     Term
 	isForOneCall, isDeletion bool
 	scope                    scope
@@ -41,7 +44,7 @@ type intent struct {
 	expiry          *time.Timer
 }
 
-// Declare opens an intent. No sample that was saved before may be later than newest. The ledger pays for a large scope.
+// Declare opens an intent. None of its samples that were saved before may be later than newest. The ledger pays for a large scope.
 func (b *Book) Declare(term Term, declared wire.Intent, newest int64, ledger *flow.Ledger) wire.IntentID {
 	in := &intent{
 		id: wire.IntentID(rand.Uint64() | 1), term: term, isForOneCall: declared.IsForOneCall, isDeletion: declared.IsDeletion,
@@ -55,7 +58,8 @@ func (b *Book) Declare(term Term, declared wire.Intent, newest int64, ledger *fl
 	if len(b.open) == maxOpen {
 		b.end(b.open[0].id)
 	}
-	in.expiry = time.AfterFunc(declared.Lifetime, func() { b.End(in.id) })
+	b.declared++
+	in.serial, in.expiry = b.declared, time.AfterFunc(declared.Lifetime, func() { b.End(in.id) })
 	b.open = append(b.open, in)
 	return in.id
 }

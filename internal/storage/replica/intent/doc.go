@@ -7,12 +7,13 @@
 //
 // # Invariant
 //
-// If a write arrives after an intent was declared, and goes into the log before the edit, the edit changes none of its samples.
+// If a write goes into the log after an intent was declared, and before the edit, the edit changes none of its samples.
 // A repeat of saved values counts as a write, since its sender is told that they are saved. So does another replacement.
+// A write is screened as it is judged, and again as it is appended, against the intents that were declared while it waited.
 //
 // A write that meets an intent has one of three effects:
 //
-//   - It shortens a deletion, if it is later than every sample that the shard had when the intent was declared. The deletion
+//   - It shortens a deletion, if it is later than every sample that its series had when the intent was declared. The deletion
 //     then ends at the newest of those, which loses it nothing. Most live samples are of this kind.
 //   - It is deferred, and its server sends it again, until the edit has landed or [maxHold] has passed. So late and repeated
 //     samples cannot starve an edit. Other items of the same call go on.

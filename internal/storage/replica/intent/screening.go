@@ -23,18 +23,39 @@ type Screening struct {
 	intents  []*intent
 	parts    []wire.Part
 	mayDefer bool
+	declared uint64 // of the book, when the screening began
 	// isEnded has the intents that the call meets: true for those that it ends, and false for those that it shortens.
 	isEnded map[*intent]bool
 }
 
-// Screen begins the screening of a call, or returns nil if no intent is open. The parts are those of an edit.
+// Screen begins the screening of a call. The parts are those of an edit.
 func (b *Book) Screen(parts []wire.Part, mayDefer bool) *Screening {
+	return b.screenAfter(0, parts, mayDefer)
+}
+
+// Missed begins a screening of the same call against the intents that were declared since s began. It defers nothing.
+func (s *Screening) Missed() *Screening { return s.book.screenAfter(s.declared, s.parts, false) }
+
+func (b *Book) screenAfter(serial uint64, parts []wire.Part, mayDefer bool) *Screening {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.open) == 0 {
-		return nil
+	s := &Screening{book: b, parts: parts, mayDefer: mayDefer, declared: b.declared}
+	if first := slices.IndexFunc(b.open, func(in *intent) bool { return in.serial > serial }); first >= 0 {
+		s.intents, s.isEnded = slices.Clone(b.open[first:]), make(map[*intent]bool)
 	}
-	return &Screening{book: b, intents: slices.Clone(b.open), parts: parts, mayDefer: mayDefer, isEnded: make(map[*intent]bool)}
+	return s
+}
+
+// IsEmpty reports whether there is no intent to compare with.
+func (s *Screening) IsEmpty() bool { return len(s.intents) == 0 }
+
+// HasMet reports whether Apply would end or shorten an intent.
+func (s *Screening) HasMet() bool { return s != nil && len(s.isEnded) > 0 }
+
+// Concerns reports whether any intent may have a series. The times of other items need not be decoded.
+func (s *Screening) Concerns(id series.ID, key func() series.Key) bool {
+	always := piece.Range{Start: series.MinTime, End: series.MaxTime}
+	return slices.ContainsFunc(s.intents, func(in *intent) bool { return in.scope.meets(id, always, key) })
 }
 
 // Defers takes the item at an offset of the call's payload, and reports whether it must wait for an edit.
