@@ -153,7 +153,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} refuses writes, since it cannot record them in its --state-dir."
+          summary: "{{ $labels.instance }} cannot record writes in its --state-dir."
           runbook_url: docs/runbooks.md#sluicewritesunrecorded
 
       - alert: SluiceWritesRefused

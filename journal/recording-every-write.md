@@ -43,7 +43,9 @@ On a disk with very quick syncs, a root with 1,500 requests a second would write
 |---|---|
 | Refuse to start | A server that cannot record can still answer queries. |
 | Confirm, warn, count and alert | Chosen at first, so that one full disk would not stop senders to guard against two other faults. But the manual said that a 204 is recorded, and [a tester lost confirmed writes that way](bugs/a-server-confirmed-writes-that-it-could-not-record.md). |
-| **Answer writes with 503** | Chosen. Senders repeat them through another root. The server tries its disk each second, and so comes back by itself. |
+| Answer writes and `/-/ready` with 503 | Chosen next. But [senders behind nginx stayed on that root, and HAProxy stopped its queries](bugs/a-read-only-state-folder-stopped-clients-behind-proxies.md). |
+| Relay the requests to another root | Not built. Every route that changes data would need it, with its client's identity. |
+| **Have another root record the floors, and answer 503 only if none can** | Chosen. The cluster knows as much as if the client had used that root. The server tries its disk each second, and so comes back by itself. |
 
 We had feared that upgrades would fail, since the default folder is that of the topology, which is often read-only. The default now falls back to systemd's state folder, and then to the user's.
 

@@ -30,7 +30,9 @@ type audit struct {
 
 func (a *auditor) run() {
 	for timing.Sleep(a.ctx, retryEvery) {
-		a.recorder.retry()
+		if a.recorder.retry(); a.Failure() != nil {
+			a.standIn.retry()
+		}
 		a.round()
 	}
 }

@@ -54,7 +54,7 @@ func (k *Keeper) ShowAll(ctx context.Context, shards []int) {
 }
 
 // showToAnyReplica asks a shard's replicas in turn, until one says that it holds the floor.
-func showToAnyReplica(ctx context.Context, network wire.Network, t *topology.Topology, shard int, floor stream.Entry) {
+func showToAnyReplica(ctx context.Context, network wire.Network, t *topology.Topology, shard int, floor stream.Entry) (isHeld bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan error, topology.Replicas)
@@ -69,9 +69,10 @@ func showToAnyReplica(ctx context.Context, network wire.Network, t *topology.Top
 	}
 	for range topology.Replicas {
 		if <-answers == nil {
-			return
+			return true
 		}
 	}
+	return false
 }
 
 // inTurn counts through a shard's replicas, beginning with the one that usually leads.

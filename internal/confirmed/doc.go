@@ -14,7 +14,7 @@
 //
 // # Invariants
 //
-//   - No client hears that a change is saved before the floor that covers it is on this server's disk. Every path that confirms
+//   - No client hears that a change is saved before the floor that covers it is on a server's disk. Every path that confirms
 //     a change calls [Keeper.Raise] for each shard, and then [Keeper.Record] once. Requests share their syncs.
 //   - The server neither writes to a log nor reads from one that lacks its floor. Writes call [Keeper.Check], and queries carry
 //     the floors from [Keeper.For] down to the replicas.
@@ -33,7 +33,7 @@
 //
 // # When the server's own disk fails
 //
-// A server that cannot record a change does not confirm it. If a save fails, or a sync takes more than 3 s, the requests that
-// wait for it get an error, and their senders repeat them through another server. Later requests get the error at once, from
-// [Keeper.Admit]. The server goes on answering queries, tries its disk every second, and takes writes again once that works.
+// If a save fails, or a sync takes more than 3 s, the server has another root record its floors (standin.go). So clients and
+// proxies need not choose another server. If no root can, the requests that wait get an error, and later ones get it at once,
+// from [Keeper.Admit]. The server goes on answering queries, and tries both ways again every second.
 package confirmed

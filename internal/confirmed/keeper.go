@@ -17,6 +17,8 @@ import (
 
 // Config is what a Keeper needs.
 type Config struct {
+	// Name is that of the server.
+	Name     string
 	Topology *topology.Holder
 	Network  wire.Network
 	Log      *slog.Logger
@@ -33,10 +35,11 @@ type Files struct {
 
 // A Keeper holds one server's floors. It is safe for concurrent use.
 type Keeper struct {
-	cfg        Config
-	recorder   *recorder // nil without Config.Files
-	inquiries  inquiries
-	unrecorded atomic.Int64
+	cfg Config
+	// recorder saves to the server's disk, and standIn to that of another root. Both are nil without Config.Files.
+	recorder, standIn *recorder
+	inquiries         inquiries
+	unrecorded        atomic.Int64
 	// atStart has the floors that were read from disk. It never changes.
 	atStart stream.Floors
 
@@ -63,7 +66,10 @@ func Open(cfg Config) *Keeper {
 		files := &filePair{Files: *cfg.Files}
 		k.atStart = files.load(cfg.Log)
 		k.floors = k.atStart.Clone()
-		k.recorder = &recorder{snapshot: k.snapshot, write: files.write, log: cfg.Log}
+		k.recorder = &recorder{snapshot: k.snapshot, write: files.write, log: cfg.Log.With("disk", "its own, in --state-dir")}
+		others := &standIn{Keeper: k}
+		k.standIn = &recorder{snapshot: others.snapshot, write: others.write, log: cfg.Log.With("disk", "that of another root")}
+		cfg.Network.Handle(wire.RecordFloors, k.answerRecordFloors)
 		k.auditor.Go((&auditor{Keeper: k}).run)
 	}
 	wire.HandleJSON(cfg.Network, wire.LastSaved, k.answerLastSaved)
@@ -77,6 +83,7 @@ func (k *Keeper) Close() {
 	k.auditor.Wait()
 	if k.recorder != nil {
 		k.recorder.settle()
+		k.standIn.settle()
 	}
 }
 
@@ -103,38 +110,57 @@ func (k *Keeper) Raise(residue series.Residue, saved wire.Position) {
 }
 
 // Record returns nil once all floors that were raised before the call are on disk. Only then may a client hear that those
-// entries are saved. If the disk has failed, the error is a fault.Unavailable.
+// entries are saved. If the server's disk has failed and no other root stands in, the error is a fault.Unavailable.
 func (k *Keeper) Record(ctx context.Context) error {
 	if k.recorder == nil {
 		return nil
 	}
+	version := k.currentVersion()
+	own := k.recorder.await(ctx, version)
+	if own == nil || ctx.Err() != nil {
+		return own
+	}
+	k.unrecorded.Add(1)
+	others := k.standIn.await(ctx, version)
+	if others == nil || ctx.Err() != nil {
+		return others
+	}
+	return refusal(own, others)
+}
+
+func (k *Keeper) currentVersion() uint64 {
 	k.mu.Lock()
-	version := k.version
-	k.mu.Unlock()
-	err := k.recorder.await(ctx, version)
-	if err != nil && ctx.Err() == nil {
-		return k.refuse(err)
+	defer k.mu.Unlock()
+	return k.version
+}
+
+// Admit returns the error that Record is bound to return, so that a server which cannot record begins no change.
+func (k *Keeper) Admit() error {
+	err := k.Refusal()
+	if err != nil {
+		k.unrecorded.Add(1)
 	}
 	return err
 }
 
-// Admit returns the error that Record is bound to return, so that a server whose disk has failed begins no change.
-func (k *Keeper) Admit() error {
-	if err := k.Failure(); err != nil {
-		return k.refuse(err)
+// Refusal returns why the server confirms nothing at present, or nil.
+func (k *Keeper) Refusal() error {
+	if own := k.Failure(); own != nil {
+		if others := k.standIn.failure(); others != nil {
+			return refusal(own, others)
+		}
 	}
 	return nil
 }
 
-func (k *Keeper) refuse(cause error) error {
-	k.unrecorded.Add(1)
-	return fault.New(fault.Unavailable, "this server cannot record writes in its --state-dir, so send the request to another: %v", cause)
+func refusal(own, others error) error {
+	return fault.New(fault.Unavailable, "this server cannot record writes in its --state-dir (%v), or with another root (%v)", own, others)
 }
 
-// Unrecorded returns how many requests the server has refused because its disk had failed or hung.
+// Unrecorded returns how many requests the server's own disk has failed to record, whether or not another root stood in.
 func (k *Keeper) Unrecorded() int64 { return k.unrecorded.Load() }
 
-// Failure returns why the server cannot record what it confirms, or nil. It is nil again once a save has succeeded.
+// Failure returns why the server's own disk records nothing, or nil. It is nil again once a save has succeeded.
 func (k *Keeper) Failure() error {
 	if k.recorder == nil {
 		return nil
@@ -166,7 +192,7 @@ func (k *Keeper) forget(isVoid func(series.Residue, stream.Entry) bool) (dropped
 		k.mu.Lock()
 		k.version++
 		k.mu.Unlock()
-		_ = k.Record(k.ctx) // if the server stops first, it forgets them after its next start
+		_ = k.recorder.await(k.ctx, k.currentVersion()) // if the server stops first, it forgets them after its next start
 	}
 	return dropped
 }

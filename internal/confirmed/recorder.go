@@ -119,7 +119,7 @@ func (r *recorder) save(running context.Context, end context.CancelFunc) {
 				return
 			}
 		}
-		r.log.Warn("the server refuses writes, because its disk hangs; check the disk of --state-dir")
+		r.log.Warn("the server cannot record writes, because a disk hangs")
 		end()
 	}()
 	err := r.write(content)
@@ -131,7 +131,7 @@ func (r *recorder) save(running context.Context, end context.CancelFunc) {
 	r.mu.Unlock()
 
 	if err != nil && !wasFailing {
-		r.log.Warn("the server refuses writes, because it cannot record them; give it a folder that it can write with --state-dir", "error", err)
+		r.log.Warn("the server cannot record writes on a disk; give it a folder that it can write with --state-dir", "error", err)
 	} else if err == nil && wasFailing {
 		r.log.Info("the server can record writes again")
 	}

@@ -48,7 +48,7 @@ func inServer(t *testing.T, shards int, sync func() error, test func(*server)) {
 		}))
 		s.Keeper = Open(Config{
 			Topology: topology.Hold(topology.New(topology.Shape{Shards: shards, Tiers: []int{1}})),
-			Network:  agreeable{}, Log: discard, Files: &Files{disk, "/state/root"},
+			Name:     "root-0", Network: agreeable{}, Log: discard, Files: &Files{disk, "/state/root"},
 		})
 		defer s.Close()
 		test(s)

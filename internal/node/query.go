@@ -139,11 +139,14 @@ func (q *queryServer) report(self status.Node) status.Report {
 
 func (*queryServer) confirm(context.Context) string { return "" }
 
-// health does not depend on other nodes, since a query server routes around what is down. One that refuses writes is not
-// ready, so that a proxy which keeps each client on one root moves its senders.
+// health is always ready: a query server holds no samples, and routes around what is down. It refuses writes only when no other
+// root can record them either, so a proxy would gain nothing by leaving it, and would lose its queries.
 func (q *queryServer) health() (status.State, string) {
+	if err := q.writer.Floors().Refusal(); err != nil {
+		return status.Ready, "it refuses writes: " + err.Error()
+	}
 	if err := q.writer.Floors().Failure(); err != nil {
-		return status.ReadOnly, "it refuses writes, since it cannot record them, so check its --state-dir: " + err.Error()
+		return status.Ready, "another root records its writes, so check its --state-dir: " + err.Error()
 	}
 	return status.Ready, ""
 }

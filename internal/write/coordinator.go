@@ -82,7 +82,7 @@ type Coordinator struct {
 // New returns a Coordinator.
 func New(cfg Config) *Coordinator {
 	t := cfg.Topology.Snapshot()
-	floors := confirmed.Open(confirmed.Config{Topology: cfg.Topology, Network: cfg.Network, Log: cfg.Log, Files: cfg.Record})
+	floors := confirmed.Open(confirmed.Config{Name: cfg.Name, Topology: cfg.Topology, Network: cfg.Network, Log: cfg.Log, Files: cfg.Record})
 	c := &Coordinator{
 		metrics:    newMetrics(floors),
 		cfg:        cfg,

@@ -24,7 +24,7 @@ func newMetrics(floors *confirmed.Keeper) metrics {
 		probes:   counter("leader_probes_total", "Times that a replica was asked whether it leads."),
 		rereads:  counter("reread_writes_total", "Writes that were decoded again, for the labels of new or refused series."),
 		unrecorded: prometheus.NewCounterFunc(prometheus.CounterOpts{
-			Name: "sluice_quorum_unrecorded_writes_total", Help: "Writes and edits that the server refused because it could not write its --state-dir.",
+			Name: "sluice_quorum_unrecorded_writes_total", Help: "Writes and edits that the server could not record in its --state-dir. Another root did, or they were refused.",
 		}, func() float64 { return float64(floors.Unrecorded()) }),
 	}
 }

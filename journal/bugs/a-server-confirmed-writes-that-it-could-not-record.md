@@ -8,7 +8,7 @@
 
 **Cause.** [By design](../recording-every-write.md#a-server-whose-disk-fails), a failed save of the record only counted and warned. The guarantees said that a 204 means recorded.
 
-**Fix.** `Keeper.Record` fails, and with it every write, edit, withdrawal and attachment, with 503. While the failure lasts, writes and edits are refused before they reach a shard. Queries go on, but `/-/ready` fails, since HAProxy would otherwise keep a sender on that root.
+**Fix.** `Keeper.Record` fails, and with it every write, edit, withdrawal and attachment, with 503. While the failure lasts, writes and edits are refused before they reach a shard. Queries go on. That now holds only if [no other root can record them](a-read-only-state-folder-stopped-clients-behind-proxies.md).
 Without `--state-dir`, a server whose topology is in a read-only folder uses `$STATE_DIRECTORY`, or else `~/.local/state/sluice`. It never leaves a folder that has its record.
 
 **Cost.** A cluster with one root takes no writes while that root's folder is full, or a sync there takes over 3 s.

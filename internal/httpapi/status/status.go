@@ -28,9 +28,7 @@ const (
 	Ready      State = "ready"
 	CatchingUp State = "catching up"
 	// Blocked is a replica that has caught up, in a shard that saves nothing until a peer returns or takes its place.
-	Blocked State = "blocked"
-	// ReadOnly is a query server that cannot record writes, and so refuses them.
-	ReadOnly    State = "read-only"
+	Blocked     State = "blocked"
 	Draining    State = "draining"
 	Unreachable State = "unreachable"
 )

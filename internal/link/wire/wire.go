@@ -29,6 +29,9 @@ const (
 	// A root passes that question on to the mids and leaves.
 	Confirmed = "shard.confirmed" // nothing → by shard, the last Position that this server was told is saved
 
+	// A query server whose disk has failed makes this call to another root.
+	RecordFloors = "write.record" // its floors, as in its file → nothing, once they are on that root's disk
+
 	// A query server makes this call to a leader in a new term, before it writes there, and now and then while it does not write.
 	HoldsSaved = "shard.holdssaved" // HoldsRequest → HoldsReply, or else fault.ShardUnavailable
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
@@ -57,10 +58,8 @@ func TestCopiesOfAllDisksStartOnceTheServersRecordsAreDeleted(t *testing.T) {
 	c.Save(late)
 }
 
-func TestAServerThatCannotWriteItsRecordConfirmsNothingUntilItCan(t *testing.T) {
-	t.Parallel()
-	const unrecorded = "sluice_quorum_unrecorded_writes_total"
-	c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0")
+// spoilRecord saves early, and restarts root-0 with folders in the place of its record's files.
+func spoilRecord(t *testing.T, c *e2e.Cluster) (files []string) {
 	c.Save(early)
 	c.Save(early)
 	files, err := filepath.Glob(filepath.Join(c.Dir, "root-0@*.confirmed.json"))
@@ -72,6 +71,34 @@ func TestAServerThatCannotWriteItsRecordConfirmsNothingUntilItCan(t *testing.T) 
 		must(t, os.Mkdir(file, 0o750))
 	}
 	c.Restart("root-0")
+	return files
+}
+
+func TestAnotherRootRecordsForAServerWhoseDiskHasFailed(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0", "--roots", "2")
+	spoilRecord(t, c)
+	c.Save(late)
+	c.Kill("root-1")
+	if files, err := filepath.Glob(filepath.Join(c.Dir, "root-1@*.confirmed.json")); err != nil || len(files) == 0 {
+		t.Errorf("the write is confirmed, and the other root has no record (%v)", err)
+	}
+	header, body := e2e.Samples{{Name: "unrecorded", Time: time.Now().UnixMilli()}: 1}.RemoteWrite()
+	if reply := e2e.Post(t, c.URL+writeproto.Path, header, body); reply.Status != http.StatusServiceUnavailable {
+		t.Errorf("a write that no root can record gets %v", reply)
+	}
+	response, err := c.HTTP.Get(c.URL + "/-/ready")
+	must(t, err)
+	if response.Body.Close(); response.StatusCode != http.StatusOK {
+		t.Errorf("a root that answers queries is not ready: %s", response.Status)
+	}
+}
+
+func TestAServerThatCannotWriteItsRecordConfirmsNothingUntilItCan(t *testing.T) {
+	t.Parallel()
+	const unrecorded = "sluice_quorum_unrecorded_writes_total"
+	c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0")
+	files := spoilRecord(t, c)
 	header, body := late.RemoteWrite()
 	for range 2 { // the first finds the fault, and the second is refused for it
 		if reply := e2e.Post(t, c.URL+writeproto.Path, header, body); reply.Status != http.StatusServiceUnavailable {
@@ -81,7 +108,7 @@ func TestAServerThatCannotWriteItsRecordConfirmsNothingUntilItCan(t *testing.T) 
 	if count := c.Metric("root-0", unrecorded); count == 0 || !strings.Contains(c.Log("root-0"), "--state-dir") {
 		t.Errorf("%s is %v, and the log says:\n%s", unrecorded, count, c.Log("root-0"))
 	}
-	if shown := c.Sluice("status").Stdout; !strings.Contains(shown, "read-only: it refuses writes, since it cannot record them") {
+	if shown := c.Sluice("status").Stdout; !strings.Contains(shown, "it refuses writes: this server cannot record") {
 		t.Errorf("the status does not name the failure:\n%s", shown)
 	}
 	for _, file := range files {
