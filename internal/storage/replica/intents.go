@@ -120,9 +120,10 @@ func showBatch(screening *intent.Screening, items []byte) {
 		}
 		return item.Key
 	}
-	for at, size := 0, 0; at < len(items); at += size {
-		size, _ = batch.Size(items[at:]) // the store has checked it
-		if item, _, _ = batch.Cut(items[at:]); screening.Concerns(item.ID, key) {
+	for rest := items; len(rest) > 0; {
+		at := len(items) - len(rest)
+		item, rest, _ = batch.Cut(rest) // the store has checked it
+		if screening.Concerns(item.ID, key) {
 			_, start, end, _ := decoder.Span(items[at:])
 			screening.Defers(at, item.ID, piece.Range{Start: start, End: end}, key)
 		}
