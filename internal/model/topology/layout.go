@@ -35,6 +35,10 @@ type Layout struct {
 	// Origin is the id of the map that has made it, and Revision rises with each change.
 	Origin   uint64 `json:",omitzero"`
 	Revision uint64 `json:",omitzero"`
+	// Epoch is drawn whenever the map goes on from disks. Continues has the last revision of each earlier epoch that
+	// this layout follows from. That map is replaced, and never changed.
+	Epoch     uint64            `json:",omitzero"`
+	Continues map[uint64]uint64 `json:",omitempty"`
 	// Shards is how many there are, once the cluster has grown. A new shard counts only if all its Seats are given.
 	Shards int `json:",omitzero"`
 	// Goal is how many an operator has asked for, and Heirs names the nodes that are being filled for the next of those.
@@ -61,7 +65,11 @@ type Layout struct {
 }
 
 // A Seating names a roster: by its shard's founding, and its place in the log.
-type Seating struct{ Founding, Term, Index uint64 }
+type Seating struct {
+	Founding, Term, Index uint64
+	// Since is the first layout that has had it.
+	Since Stamp `json:",omitzero"`
+}
 
 // A Learner is a node that is to take a seat, once it has caught up.
 type Learner struct {
@@ -82,7 +90,7 @@ func (l Layout) ChangesNodes() bool {
 
 // Supersedes reports whether a node that has another layout should take l instead.
 func (l Layout) Supersedes(other Layout) bool {
-	return !other.Disowns(l.Origin) && (l.Revision > other.Revision || l.Disowns(other.Origin))
+	return !other.Disowns(l.Origin) && (l.Revision > other.Revision && !l.Excludes(other.Stamp()) || l.Disowns(other.Origin))
 }
 
 // Clone returns a copy that may be changed, but for its nodes.

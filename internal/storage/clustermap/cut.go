@@ -37,7 +37,7 @@ func (m *Map) recordCut(c Cut) {
 	}
 	m.Relayout(func(l *topology.Layout) {
 		l.Shards, l.Revision = max(l.Shards, c.Child+1), l.Revision+revisionsPerCut
-		l.Seats[c.Child], l.SeatedAt[c.Child] = c.Heirs, row.seating()
+		l.Seats[c.Child], l.SeatedAt[c.Child] = c.Heirs, row.seating(l)
 		delete(l.Heirs, c.Child)
 		// An heir that has lost its disk may have been taken for a spare since.
 		maps.DeleteFunc(l.Learners, func(_ int, learner topology.Learner) bool { return slices.Contains(c.Heirs[:], learner.Node) })

@@ -16,8 +16,9 @@
 //   - A [Record] begins a new history only if the row still has the revision that its reseed began with. Every record
 //     raises that revision. So of two reseeds that race, at most one takes effect.
 //   - A row changes its founding only when an operator gives the earlier one up, or a map that has gone back catches up.
-//   - The layout's revision rises with every change, so a node can tell the later of two layouts. All changes go
+//   - The layout's revision rises with every change, so a node can tell the later of two layouts of one line. All changes go
 //     through [Map.Relayout], which copies the layout first, since nodes share the earlier one.
+//   - A layout of another line never unseats a shard that has gone on in the map's own. See [Map.Merge].
 //   - Seats follow marks. The map gives a node a seat only after the shard itself has committed that.
 //
 // # Example

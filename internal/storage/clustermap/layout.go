@@ -39,13 +39,13 @@ func (m *Map) admit(spare *topology.Node) {
 	}
 }
 
-// IsBehind reports whether a node knows a later layout of this map than the map itself has.
+// IsBehind reports whether a node knows a later layout of this map, and of its line, than the map itself has.
 //
 // A map that has gone back may count up to a revision which it has used before. Of two layouts with one revision,
 // the later is the one that follows later rosters.
 func (m *Map) IsBehind(known topology.Layout) bool {
 	isTwin := known.Revision == m.Layout.Revision && isSeatedLater(known, m.Layout) && !isSeatedLater(m.Layout, known)
-	return known.Origin == m.Origin && (known.Revision > m.Layout.Revision || isTwin)
+	return known.Origin == m.Origin && !known.Excludes(m.Layout.Stamp()) && (known.Revision > m.Layout.Revision || isTwin)
 }
 
 // isSeatedLater reports whether a layout has any shard's seats from a later roster than another layout has.
@@ -63,15 +63,19 @@ func position(at topology.Seating) logid.Position {
 }
 
 // CatchUp gives a map that has been rebuilt, or put back to a copy, the later layout that its node knows.
-// The shards that have moved thus get their foundings back.
 func (m *Map) CatchUp(known topology.Layout) {
 	if !m.IsBehind(known) {
 		return
 	}
 	isTwin := known.Revision == m.Layout.Revision
-	if m.Layout = known; isTwin {
+	if m.takeLayout(known); isTwin {
 		m.Relayout(func(*topology.Layout) {}) // so that the nodes which have the map's own take this one
 	}
+}
+
+// takeLayout replaces the map's. The shards that have moved thus get their foundings back.
+func (m *Map) takeLayout(known topology.Layout) {
+	m.Layout = known
 	for shard, at := range known.SeatedAt {
 		if row, founding := m.Rows[shard], logid.Founding(at.Founding); row.Founding != founding {
 			row.Row, row.Revision = logid.Row{Founding: founding}, row.Revision+1
@@ -84,12 +88,11 @@ func (m *Map) CatchUp(known topology.Layout) {
 // older than the layout. It would then seat nodes that have been emptied since, and an override would begin from those.
 // Or the mark may be of another line than the layout, and then only an operator can choose.
 func (m *Map) FollowMarks(t *topology.Topology) {
-	if l := t.Layout(); l.Origin != m.Layout.Origin || l.Revision != m.Layout.Revision {
+	if l := t.Layout(); l.Origin != m.Layout.Origin || l.Stamp() != m.Layout.Stamp() {
 		t = t.With(m.Layout)
 	}
 	for shard, row := range m.Rows {
-		seated := position(m.Layout.SeatedAt[shard])
-		if row.Mark.Term == 0 || shard >= t.Shards || row.Mark.Position().Less(seated) || row.Mark.Position().Undoes(seated) {
+		if row.Mark.Term == 0 || shard >= t.Shards || !MayReseat(row.Mark, m.Layout.SeatedAt[shard]) {
 			continue
 		}
 		var names [topology.Replicas]string
@@ -105,13 +108,18 @@ func (m *Map) FollowMarks(t *topology.Topology) {
 		}
 		if hasMoved {
 			m.Relayout(func(l *topology.Layout) {
-				l.SeatedAt[shard] = row.seating()
+				l.SeatedAt[shard] = row.seating(l)
 				if l.Seats[shard] = names; slices.Contains(names[:], l.Learners[shard].Node) {
 					delete(l.Learners, shard)
 				}
 			})
 		}
 	}
+}
+
+// MayReseat reports whether a roster can be the one that a shard's seats are from, or follow it.
+func MayReseat(r logid.Roster, at topology.Seating) bool {
+	return !r.Position().Less(position(at)) && !r.Position().Undoes(position(at))
 }
 
 // PreferMarks has the map's marks decide the seats, whichever line the layout is from.
@@ -122,7 +130,7 @@ func (m *Map) PreferMarks() {
 		l.Revision = max(l.Revision, uint64(time.Now().UnixMilli()))
 		for shard := range l.SeatedAt {
 			if row := m.Rows[shard]; row.Mark.Term > 0 {
-				l.SeatedAt[shard] = row.seating()
+				l.SeatedAt[shard] = row.seating(l)
 			}
 		}
 	})

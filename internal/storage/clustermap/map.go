@@ -56,7 +56,9 @@ type Update struct {
 	// Shard is the one whose row Voids, Report, Record, Appoints and Lineage change.
 	Shard int
 	// Voids raises the row's revision.
-	Voids    bool
+	Voids bool
+	// Starts, with Voids, is the seat of a voter that is starting on a disk with data.
+	Starts   *int
 	Report   *Report
 	Record   *Record
 	Appoints *Appointing
@@ -82,16 +84,22 @@ func (m *Map) Apply(u Update) {
 	if u.Voids {
 		row.Revision++
 	}
+	if u.Starts != nil {
+		row.StartedIn[*u.Starts] = m.Layout.Epoch
+	}
 	if u.Report != nil && !row.Founding.Excludes(u.Report.History.Founding) {
 		row.report(*u.Report)
 		m.IsOpen = true // only version 5 reports
 	}
 	if u.Record != nil && row.admits(*u.Record) {
 		row.record(*u.Record)
+		for seat := range row.StartedIn {
+			row.StartedIn[seat] = m.Layout.Epoch
+		}
 		// A reseed is of version 5, and its roster is never reported.
 		m.IsOpen = true
 		if _, hasMoved := m.Layout.SeatedAt[u.Shard]; hasMoved { // a reseed's seats hold, whatever its term
-			m.Relayout(func(l *topology.Layout) { l.SeatedAt[u.Shard] = row.seating() })
+			m.Relayout(func(l *topology.Layout) { l.SeatedAt[u.Shard] = row.seating(l) })
 		}
 	}
 	if u.Appoints != nil {

@@ -16,6 +16,8 @@ type Row struct {
 	Lineage  Lineage `json:",omitzero"`
 	// Incarnations are those of the Cut that began the shard, if one did.
 	Incarnations [topology.Replicas]uint64 `json:",omitzero"`
+	// StartedIn has the layout's epoch in which each seat's voter has last started, or been reseeded.
+	StartedIn [topology.Replicas]uint64 `json:",omitzero"`
 	// Appointments name the notaries of its replicas, the latest last. The slice is never changed.
 	Appointments []Appointment `json:",omitempty"`
 }
@@ -52,8 +54,8 @@ type Record struct {
 	GivesUp []logid.Founding `json:",omitempty"`
 }
 
-func (r *Row) seating() topology.Seating {
-	return topology.Seating{Founding: uint64(r.Founding), Term: r.Mark.Term, Index: r.Mark.Index}
+func (r *Row) seating(in *topology.Layout) topology.Seating {
+	return topology.Seating{Founding: uint64(r.Founding), Term: r.Mark.Term, Index: r.Mark.Index, Since: in.Stamp()}
 }
 
 func (r *Row) admits(rec Record) bool {

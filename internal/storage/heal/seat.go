@@ -106,18 +106,18 @@ type Tenant struct {
 func (t *Tenant) Await(ctx context.Context) (next topology.Seat, ok bool) {
 	holder := t.Placers.Topology
 	t.takeover = readTakeover(t.Dir, settingsOf(holder.Snapshot()))
-	saved := holder.Snapshot().Layout().Revision
+	saved := holder.Snapshot().Layout().Stamp()
 	if self := holder.Snapshot().Node(t.Self.Name); t.Self.IsSpare() && self != nil && !self.IsSpare() {
-		saved = 0 // its disk may have filled since
+		saved = topology.Stamp{} // its disk may have filled since
 	}
 	for {
 		changed := holder.Changed()
 		hasAsked := t.HasAsked() || t.askMap(ctx)
 		now, wanted := holder.Snapshot(), topology.NoSeat
 		var unsaved error
-		if layout := now.Layout(); layout.Revision > saved {
+		if layout := now.Layout(); layout.Stamp() != saved {
 			if unsaved = t.Dir.SaveNote(layoutNote, savedLayout{now.Cluster, layout}); unsaved == nil {
-				saved = layout.Revision
+				saved = layout.Stamp()
 			}
 		}
 		if self := now.Node(t.Self.Name); self != nil {

@@ -38,7 +38,7 @@ const (
 // An exchange leaves both ends with the later of their layouts.
 type exchange struct {
 	Origin, Revision uint64
-	AddedSum         uint64 `json:",omitzero"`
+	Epoch, AddedSum  uint64 `json:",omitzero"`
 	// Layout is set if the other end may lack it.
 	Layout *topology.Layout `json:",omitzero"`
 	// A reply also has the placers that the node knows, and how a storage node stands.
@@ -128,6 +128,10 @@ func (s Spreader) take(theirs exchange) exchange {
 		s.Placers.Adopt(layout)
 	}
 	own := s.Placers.Topology.Snapshot().Layout()
+	mayBeLater := theirs.Revision > own.Revision && theirs.Layout == nil // it then follows
+	if !mayBeLater && own.Excludes(topology.Stamp{Epoch: theirs.Epoch, Revision: theirs.Revision}) {
+		s.Placers.Doubt()
+	}
 	answer := exchangeOf(own)
 	if own.Revision > theirs.Revision || own.Disowns(theirs.Origin) {
 		answer.Layout = own.Abridged(theirs.AddedSum)
@@ -136,7 +140,7 @@ func (s Spreader) take(theirs exchange) exchange {
 }
 
 func exchangeOf(own topology.Layout) exchange {
-	return exchange{Origin: own.Origin, Revision: own.Revision, AddedSum: own.AddedSum}
+	return exchange{Origin: own.Origin, Revision: own.Revision, Epoch: own.Epoch, AddedSum: own.AddedSum}
 }
 
 // Exchange leaves this node and another with the later of their layouts, and returns how that one stands.

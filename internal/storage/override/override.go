@@ -216,6 +216,8 @@ func (s *shardSurvey) verdicts(failure error) []Verdict {
 			reply = wire.OverrideReply{Waiting: fault.From(s.errs[seat]).Message}
 		case failure != nil:
 			reply.Waiting = failure.Error()
+		case s.isUnseated:
+			reply.Waiting = cmp.Or(reply.Waiting, "its disk is from before a move of its shard")
 		case need == nothing && s.awaited(seat) != nil:
 			reply.Waiting = s.awaited(seat).Name + " is running, and is not given up"
 		}

@@ -65,6 +65,8 @@ type shardSurvey struct {
 	errs    [raft.Size]error
 	// foundings also has those that were met on other nodes.
 	foundings foundings
+	// isUnseated says that these replicas serve, but the layout has others from a roster which they will never reach.
+	isUnseated bool
 }
 
 func (s *shardSurvey) seat(replica int) topology.Seat {
@@ -93,8 +95,17 @@ func (cfg Config) survey(ctx context.Context, shard int, strays ...holder) *shar
 	}
 	s = cfg.followBestLog(ctx, s, kept, strays)
 	met.addSurvey(s)
-	s.foundings = met
+	s.foundings, s.isUnseated = met, cfg.isUnseated(s)
 	return s
+}
+
+// isUnseated reports whether a shard's disks have gone back to before a move that the map has learned of again, as from
+// a query server that kept running. The map takes no earlier roster for the seats, so only a reseed gives them back.
+func (cfg Config) isUnseated(s *shardSurvey) bool {
+	at := cfg.Topology.Layout().SeatedAt[s.shard]
+	return s.nodes != cfg.Topology.Replicas(s.shard) && s.count(func(v Survey) bool {
+		return v.Waiting == "" && !v.IsGuest && v.Report != nil && !clustermap.MayReseat(v.Report.Roster, at)
+	}) >= 2
 }
 
 // surveyAllDisks is survey for a shard that may be reseeded. Before anything is given up, it also asks the other nodes
@@ -299,7 +310,7 @@ func (s *shardSurvey) need() need {
 	switch {
 	case present < 2, s.count(func(v Survey) bool { return v.IsHalted }) > 0:
 		return nothing
-	case len(s.foundings) > 1, waitsFor(raft.OtherFounding):
+	case len(s.foundings) > 1, waitsFor(raft.OtherFounding), s.isUnseated:
 		return giveUp
 	case alike == raft.Size && unmendable > 0 && mayHaveAll == 0, s.lostEntry() > 0:
 		return salvage

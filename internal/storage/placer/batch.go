@@ -66,8 +66,15 @@ type outcome struct {
 // runRound takes requests through a round of this node's, whose turn the caller has.
 func (p *Placer) runRound(requests []Request) (outcome, error) {
 	o, err := p.changeInTurn(p.ctx, register.Change{}, func(m *clustermap.Map) {
+		for _, req := range requests { // first, so that the outcome shows which requests were refused
+			if req.Offer != nil {
+				m.Merge(*req.Offer, p.Topology.Snapshot())
+			}
+		}
 		for _, req := range requests {
-			req.applyTo(m)
+			if !req.isOfOtherLine(m) {
+				req.applyTo(m)
+			}
 		}
 	})
 	switch {
@@ -95,7 +102,12 @@ func (p *Placer) serve(req Request) (Reply, error) {
 	reply := Reply{Origin: o.Origin, Row: o.Rows[req.Shard], Placers: o.placers}
 	reply.Former, reply.Round, reply.MayUpgrade = o.former, o.round, req.Upgrades
 	reply.Tokens = req.Tokens.answer(o.Tokens, o.tokenDigest)
-	if o.Layout.Revision > req.Layout {
+	switch {
+	case req.isOfOtherLine(&o.Map):
+		if reply.Refusal = (&Refusal{Layout: o.Layout}); req.Offer != nil {
+			reply.Refusal.Contested = o.Contested(*req.Offer, p.Topology.Snapshot())
+		}
+	case o.Layout.Revision > req.Layout:
 		reply.Layout = o.Layout.Abridged(req.AddedSum)
 	}
 	return reply, nil

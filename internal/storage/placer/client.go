@@ -142,13 +142,13 @@ func (c *Client) Do(ctx context.Context, req Request) (Reply, error) {
 	return reply, err
 }
 
-func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
+// send takes a request to the first placer that serves it. known is the node's layout.
+func (c *Client) send(ctx context.Context, req Request, known topology.Layout) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	names := c.order()
 	first := names[0]
-	known := c.Topology.Snapshot().Layout()
-	req.Layout, req.AddedSum = known.Revision, known.AddedSum
+	req.Layout, req.Epoch, req.AddedSum = known.Revision, known.Epoch, known.AddedSum
 	t := c.Topology.Snapshot()
 	if len(t.Sites) > 0 && req.Absent != nil { // the placer that has stood in may have done so for a site that is back
 		names = c.usualOrder()
@@ -167,6 +167,9 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 		case a := <-answers:
 			if pending--; a.err == nil && c.Topology.Snapshot().Layout().Disowns(a.Origin) {
 				a.err = errSecondMap
+			}
+			if a.err == nil && a.Refusal != nil {
+				return a.Reply, nil
 			}
 			if a.err == nil {
 				if layout, ok := a.Layout.CompletedBy(known); ok {

@@ -29,6 +29,7 @@
 // If several disks go back in time together, former placers can form a quorum, and the map can fork. Placers that have
 // mostly restarted therefore first ask the other nodes for a later map (canvass.go). A fork that is found stops the map
 // (fork.go), until an operator chooses a line by [Placer.Rebuild]. That also restores a map that has lost its quorum.
+// A node that only has a layout of another line stops nothing, and the map decides what becomes of it (lines.go).
 //
 // # Example
 //

@@ -317,6 +317,11 @@ func (f *wideSite) forkSeats(index uint64) topology.Layout {
 	return f.placers["root-0"].Topology.Snapshot().Layout()
 }
 
+// offer has a node's round take a layout, as from another node that asks the map.
+func (f *wideSite) offer(node string, l topology.Layout) (clustermap.Map, error) {
+	return f.placers[node].Change(f.t.Context(), func(m *clustermap.Map) { m.Merge(l, f.cluster) })
+}
+
 func (f *wideSite) requireSeated(l topology.Layout, want string) {
 	f.t.Helper()
 	if got := f.cluster.With(l).Replicas(0)[0].Name; got != want {
@@ -329,9 +334,8 @@ func TestOnlyAnOperatorGivesAShardBackToOldDisks(t *testing.T) {
 		t.Run(want, func(t *testing.T) {
 			onWideSite(t, func(f *wideSite) {
 				current := f.forkSeats(5)
-				former, kept := f.placers[f.former[0]], f.look().Placers[0]
-				former.Adopt(current) // as from a neighbour whose links are back first
-				m, err := former.Change(f.t.Context(), nil)
+				kept := f.look().Placers[0]
+				m, err := f.offer(f.former[0], current) // as from a neighbour whose links are back first
 				f.must(err)
 				f.requireSeated(m.Layout, "storage-4-a")
 
@@ -361,7 +365,7 @@ func TestTheLayoutOfALineThatWasGivenUpDoesNotReturn(t *testing.T) {
 		f.must(f.rebuild(kept))
 		synctest.Wait()                       // the rebuild returns at a majority, before the other line has its value
 		f.placers[kept].Adopt(givenUp.Layout) // as from a node that was away
-		m, err := f.placers[kept].Change(f.t.Context(), nil)
+		m, err := f.offer(kept, givenUp.Layout)
 		f.must(err)
 		f.requireSeated(m.Layout, "storage-4-a")
 	})
@@ -372,10 +376,26 @@ func TestPlacersThatHearOfALaterLayoutLookForAnotherMap(t *testing.T) {
 	onWideSite(t, func(f *wideSite) {
 		current := f.forkSeats(20)
 		f.cutOff(nil)
-		f.placers[f.former[0]].Adopt(current)
-		if err := f.record(f.former[0], "beside the other"); !errors.Is(err, register.ErrForked) {
+		if _, err := f.offer(f.former[0], current); !errors.Is(err, register.ErrForked) {
 			f.t.Errorf("their round ends with %v", err)
 		}
+	})
+}
+
+// The root's links to the old disks return before those to its own placers do.
+func TestAQueryServerFollowsNoFormerPlacersToOldDisks(t *testing.T) {
+	onWideSite(t, func(f *wideSite) {
+		f.forkSeats(20)
+		for seat := range topology.Replicas {
+			_, err := f.placers[f.former[0]].Do(f.t.Context(), Request{Voids: true, Starts: &seat})
+			f.must(err)
+		}
+		root := f.placers["root-0"]
+		f.cutOff(f.look().Placers)
+		if _, err := root.Do(f.t.Context(), Request{}); !errors.Is(err, errOtherPast) {
+			f.t.Errorf("its request ends with %v", err)
+		}
+		f.requireSeated(root.Topology.Snapshot().Layout(), "storage-4-a")
 	})
 }
 

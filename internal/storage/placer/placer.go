@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -70,8 +71,8 @@ type Placer struct {
 	endAttempt atomic.Pointer[context.CancelCauseFunc]
 	tender     tender
 	witness    witness
-	// missed wakes searchWhenMissed.
-	missed chan struct{}
+	// missed wakes searchWhenMissed, and doubted askWhenInDoubt.
+	missed, doubted chan struct{}
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -84,7 +85,7 @@ func Open(cfg Config) (*Placer, error) {
 	if cfg.Random == nil {
 		cfg.Random = rand.Uint64
 	}
-	p := &Placer{Client: cfg.Client, cfg: cfg, turn: make(chan struct{}, 1), missed: make(chan struct{}, 1)}
+	p := &Placer{Client: cfg.Client, cfg: cfg, turn: make(chan struct{}, 1), missed: make(chan struct{}, 1), doubted: make(chan struct{}, 1)}
 	if err := p.openMember(); err != nil {
 		return nil, err
 	}
@@ -141,6 +142,7 @@ func Open(cfg Config) (*Placer, error) {
 	p.workers.Go(p.witness.run)
 	p.workers.Go(p.patrol)
 	p.workers.Go(p.searchWhenMissed)
+	p.workers.Go(p.askWhenInDoubt)
 	p.workers.Go(p.scrubFiles)
 	return p, nil
 }
@@ -302,20 +304,32 @@ func (p *Placer) change(ctx context.Context, c register.Change, edit func(*clust
 var errBehind = errors.New("the map is behind the node's layout")
 
 func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(*clustermap.Map)) (o outcome, _ error) {
-	hasCanvassed := c.Force
+	var (
+		hasCanvassed, isCold = c.Force, false
+		round                register.Ballot
+		known                *topology.Topology
+	)
+	c.Begins = func(b register.Ballot, restsOnDisks bool) { round, isCold = b, restsOnDisks }
 	c.Data = func(current []byte) (_ []byte, err error) {
-		known := p.Topology.Snapshot()
+		known = p.Topology.Snapshot()
 		if o.Map, err = p.decode(current, known.Layout(), c.Force); err != nil {
 			return nil, err
 		}
 		if o.IsBehind(known.Layout()) && !hasCanvassed {
 			return nil, errBehind
 		}
-		o.CatchUp(known.Layout())
+		if o.CatchUp(known.Layout()); isCold || o.Layout.Epoch == 0 {
+			o.BeginEpoch(max(round.Nonce, 1))
+		}
+		unmerged := o.Layout.Continues
+		o.Merge(known.Layout(), known)
 		heard, _ := p.Tokens.Known()
 		o.Tokens = o.Tokens.Union(heard)
 		if edit != nil {
 			edit(&o.Map)
+		}
+		if !maps.Equal(o.Layout.Continues, unmerged) && !hasCanvassed {
+			return nil, errBehind
 		}
 		o.FollowMarks(known)
 		return p.coder.encode(o.Map)
@@ -337,7 +351,10 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 			v, err = p.attempt(ctx, c)
 		}
 		if err == nil {
-			p.Adopt(o.Layout)
+			if p.Adopt(o.Layout); o.Layout.Excludes(known.Layout().Stamp()) {
+				refusal := Refusal{o.Layout, o.Contested(known.Layout(), known)}
+				_ = p.giveUp(known.Layout(), refusal, v.Members) // the node's own requests say why not
+			}
 			p.Tokens.Unite(o.Tokens)
 			o.data, o.tokenDigest = v.Data, o.Tokens.Digest()
 		} else if errors.As(err, new(*register.QuorumError)) {

@@ -10,7 +10,9 @@ import (
 type Request struct {
 	Shard int
 	// Voids raises the row's revision.
-	Voids  bool               `json:",omitzero"`
+	Voids bool `json:",omitzero"`
+	// Starts, with Voids, is the seat of a voter that is starting on a disk with data.
+	Starts *int               `json:",omitzero"`
 	Report *clustermap.Report `json:",omitzero"`
 	Record *clustermap.Record `json:",omitzero"`
 	Cut    *clustermap.Cut    `json:",omitzero"`
@@ -20,8 +22,10 @@ type Request struct {
 	Upgrades bool `json:",omitzero"`
 	// Spare is one that may be new to the cluster.
 	Spare *topology.Node `json:",omitzero"`
-	// Layout is the revision that the asker has, and AddedSum that layout's. The Client sets them.
-	Layout, AddedSum uint64 `json:",omitzero"`
+	// Layout is the revision that the asker has, and Epoch and AddedSum are that layout's. The Client sets them.
+	Layout, Epoch, AddedSum uint64 `json:",omitzero"`
+	// Offer is all of that layout, after a Refusal.
+	Offer *topology.Layout `json:",omitzero"`
 	// Lineage raises the row's.
 	Lineage clustermap.Lineage `json:",omitzero"`
 	// Tokens are those that the map lacks, if any. The Client sets it.
@@ -50,6 +54,13 @@ type Reply struct {
 	// Layout is set if it is later than the asker's.
 	Layout *topology.Layout `json:",omitzero"`
 	Tokens TokenExchange    `json:",omitzero"`
+	// With a Refusal, the request has had no effect. The Client returns no such reply.
+	Refusal *Refusal `json:",omitzero"`
+}
+
+// isOfOtherLine reports whether a map must refuse the request.
+func (req Request) isOfOtherLine(m *clustermap.Map) bool {
+	return m.Layout.Excludes(topology.Stamp{Epoch: req.Epoch, Revision: req.Layout})
 }
 
 // applyTo makes the request's changes.
@@ -59,6 +70,6 @@ func (req Request) applyTo(m *clustermap.Map) {
 	}
 	m.Apply(clustermap.Update{
 		Shard: req.Shard, Voids: req.Voids, Report: req.Report, Record: req.Record, Lineage: req.Lineage, Cut: req.Cut, Spare: req.Spare,
-		Appoints: req.Appoints,
+		Appoints: req.Appoints, Starts: req.Starts,
 	})
 }

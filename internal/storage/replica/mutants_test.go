@@ -192,7 +192,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 		"an override asks only the map's nodes": {"TestAnOverrideFindsAVoterOfWhichTheMapHasNotHeard", "../override/survey.go",
 			"if named != s.nodes {", "if false {"},
 		"an old mark moves the seats back": {"TestAMapThatGoesBackSeatsNoEmptiedNode", "../clustermap/layout.go",
-			"row.Mark.Position().Less(", "false && row.Mark.Position().Less("},
+			"!r.Position().Less(position(at)) && ", ""},
 		"a retired follower waits for its leader's entries": {"TestARetiredFollowerStandsInBesideTheLeaderAlone",
 			"raft/replication.go", " || n.IsGuest()", ""},
 		"a replica goes on after its release": {"TestAReplicaThatMayLeaveTakesNoFurtherPart", "guests.go",

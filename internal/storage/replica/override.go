@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/override"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/recovery"
@@ -29,6 +30,8 @@ func (s *session) checkSeat(seat topology.Seat, mayBeGuest bool) error {
 		return fault.New(fault.Unavailable, "its disk is for another seat, in shard %d", s.cfg.Self.Shard)
 	case s.heir.Load() != nil:
 		return errIsHeir
+	case s.view.Load().isOfOtherLine():
+		return placer.ErrOtherLine
 	case s.view.Load().isGuest && !mayBeGuest:
 		return fault.New(fault.Unavailable, "another node has its seat")
 	default:

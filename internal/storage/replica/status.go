@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -247,8 +248,14 @@ func (r *Replica) explain(v *view) string {
 }
 
 func explainMapFailure(v *view) string {
+	if v.isOfOtherLine() {
+		return placer.ErrOtherLine.Message
+	}
 	return fault.From(v.mapFailure).Message + "; if those are gone for good, see `sluice override`"
 }
+
+// isOfOtherLine reports whether the map refuses to let the replica start, since its shard has gone on in another line.
+func (v *view) isOfOtherLine() bool { return errors.Is(v.mapFailure, placer.ErrOtherLine) }
 
 func (v *view) isFrozenWithoutMap() bool { return v.Frozen && v.mapFailure != nil }
 

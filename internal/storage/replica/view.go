@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"math"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -135,6 +137,9 @@ func (s *session) publish() {
 		v.obstacle, v.blocked = raft.NoObstacle, false
 	}
 	if v.obstacle == raft.NoObstacle && s.mapSync.Failure != nil && s.node.IsGreeting() && s.mapSync.MayBeRetired(v.Status) {
+		v.obstacle = raft.MapAway
+	}
+	if v.Role == raft.Recovering && errors.Is(s.mapSync.Failure, placer.ErrOtherLine) {
 		v.obstacle = raft.MapAway
 	}
 	if v.Frozen {

@@ -22,7 +22,7 @@ var ErrForked = errors.New("the map has gone on in two lines, as when several no
 type ColdRound struct {
 	Ballot
 	After Ballot `json:",omitzero"`
-	// At is its time in milliseconds, or 0 if release cbf88cf3 has stored it.
+	// At is its time in milliseconds, or 0 if release cbf88cf3 has stored it. Any round with a time came after those.
 	At int64 `json:",omitzero"`
 }
 
@@ -58,7 +58,7 @@ func (d Descent) isSettled() bool {
 // excludes reports whether the value is known neither to descend from a cold or forced round, nor to have given it up.
 func (d Descent) excludes(round ColdRound) bool {
 	if order := round.Compare(d.Since); order <= 0 {
-		return order < 0 && d.ForcedAt != 0 && round.At >= d.ForcedAt
+		return order < 0 && round.At != 0 && round.At >= d.ForcedAt
 	}
 	_, isListed := slices.BinarySearchFunc(d.Cold, round.Ballot, ColdRound.Compare)
 	return !isListed

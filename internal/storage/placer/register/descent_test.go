@@ -19,6 +19,12 @@ func TestAnAbandonedLineWithAForcedRoundOrManyRestartsIsAFork(t *testing.T) {
 			restart(f, map[string]State{"a": {Lost: true}, "b": {Lost: true}, "c": {Lost: true}, "d": {Lost: true}})
 			f.mustRun(Change{Force: true})
 		},
+		"forced by a release that recorded no times": func(f *fleet) {
+			f.mustRun(Change{Force: true})
+			disk := f.disks["b"]
+			disk.Accepted.Descent.ForcedAt = 0
+			f.disks["b"] = disk
+		},
 		"restarted": func(f *fleet) {
 			for range 100 {
 				restart(f, f.disks)

@@ -72,6 +72,8 @@ type Proposer struct {
 type Change struct {
 	// Data returns the next data. It may be called for a round that fails.
 	Data func(current []byte) ([]byte, error)
+	// Begins, if set, is called before Data. It is told whether the round is cold or forced, and so may begin a second line.
+	Begins func(round Ballot, restsOnDisks bool)
 	// Members, if not nil, are to keep the register, if From still do. That takes two rounds,
 	// after any in which those with empty disks only get the value.
 	From, Members []string
@@ -394,6 +396,9 @@ func (r *round) next(promises map[string]Promise) (next Value, err error) {
 		} else if incarnation, ok := latest.Incarnations[name]; ok {
 			next.Incarnations[name] = incarnation
 		}
+	}
+	if r.change.Begins != nil {
+		r.change.Begins(r.ballot, r.change.Force || !isReadable(latest, promises, true))
 	}
 	if r.change.Data != nil {
 		next.Data, err = r.change.Data(latest.Data)

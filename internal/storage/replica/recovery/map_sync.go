@@ -97,6 +97,9 @@ func (m *MapSync) Step() {
 	q, hasQuestion := m.Node.Question(status.Frozen && m.Loop.Due(m.thawAt))
 	req := placer.Request{Shard: m.Shard, Voids: q.Voids, Detours: m.Node.MeetsStranger() || m.Node.Excluded() != raft.None}
 	req.InCrowd = status.Role == raft.Recovering && !status.Frozen && !req.Detours // a pair's writes wait
+	if q.Voids && status.Role == raft.Recovering && !status.Lost && m.Node.Excluded() != m.Seat {
+		req.Starts = &m.Seat
+	}
 	if status.Roster.Term > 0 && status.Roster.Index > m.Mark && m.shouldReport(status) {
 		req.Report = &clustermap.Report{History: status.History, Roster: status.Roster}
 	}

@@ -1,0 +1,56 @@
+package clustermap
+
+import (
+	"slices"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/model/logid"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// One line moves shard 0. The other goes on from a copy of the map that was made before.
+func TestAMapMergesALayoutOfAnotherLineUnlessItsShardHasGoneOn(t *testing.T) {
+	file := topology.New(topology.Shape{Shards: 2, Spares: 1, Tiers: []int{1}})
+	var copied Map
+	copied.BeginEpoch(1)
+	moved := copied.Clone()
+	roster := logid.Roster{Term: 1, Index: 5, Full: true}
+	for seat, name := range []string{"spare-0", "storage-0-b", "storage-0-c"} {
+		roster.Nodes[seat] = logid.NodeID(file.Node(name).ID())
+	}
+	moved.Apply(Update{Report: &Report{Roster: roster}})
+	moved.FollowMarks(file)
+
+	for name, test := range map[string]struct {
+		shard, started, changes int
+		contested               []int
+	}{
+		"nothing has started":                      {},
+		"the map has reached a higher revision":    {changes: 10},
+		"one replica has started":                  {started: 1},
+		"another shard has gone on":                {shard: 1, started: 3},
+		"the shard has gone on":                    {started: 2, contested: []int{0}},
+		"it has gone on, with the higher revision": {started: 2, changes: 10, contested: []int{0}},
+	} {
+		m := copied.Clone()
+		m.BeginEpoch(2)
+		for seat := range test.started {
+			m.Apply(Update{Shard: test.shard, Voids: true, Starts: &seat})
+		}
+		for range test.changes {
+			m.Relayout(func(*topology.Layout) {})
+		}
+		own := m.Layout
+		if own.Supersedes(moved.Layout) || moved.Layout.Supersedes(own) || m.IsBehind(moved.Layout) {
+			t.Errorf("%s: one line passes for the later", name)
+		}
+		if got := m.Contested(moved.Layout, file); !slices.Equal(got, test.contested) {
+			t.Errorf("%s: the shards %v are contested", name, got)
+		}
+		m.Merge(moved.Layout, file)
+		isMerged := test.contested == nil
+		if (m.Layout.Seats[0][0] == "spare-0") != isMerged || m.Layout.Supersedes(moved.Layout) != isMerged || m.Layout.Supersedes(own) != isMerged {
+			t.Errorf("%s: the layout is %+v", name, m.Layout)
+		}
+	}
+}
