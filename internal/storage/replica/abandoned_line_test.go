@@ -30,7 +30,7 @@ func (s *shard) goBackWithout(disks []*vfs.MemFS, late ...int) {
 		}
 	}
 	if time.Sleep(10 * time.Second); s.status(A).Blocked { // the map waits for the late ones
-		s.mustOverride()
+		s.overrideVerdicts()
 	}
 	s.awaitReady(A, B, C)
 }
