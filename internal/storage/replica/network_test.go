@@ -44,7 +44,7 @@ type fabric struct {
 	// lags add to the time of each message.
 	lags []*func(route) time.Duration
 	// readingUntil says for how long a node sends receipts.
-	readingUntil map[*topology.Node]time.Time
+	readingUntil map[string]time.Time
 }
 
 type route struct {
@@ -66,7 +66,7 @@ func newFabric(seed uint64) *fabric {
 		seed: seed, maxDelay: time.Millisecond, closed: make(chan struct{}), calls: map[string]int{},
 		endpoints: map[*topology.Node]*endpoint{},
 		distances: map[*topology.Node]time.Duration{}, saidGoodbye: map[*topology.Node]bool{},
-		readingUntil: map[*topology.Node]time.Time{},
+		readingUntil: map[string]time.Time{},
 	}
 }
 
@@ -259,14 +259,14 @@ func (e *endpoint) Call(ctx context.Context, to *topology.Node, method string, r
 func (f *fabric) LastReceipt(from *topology.Node) time.Time {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return slices.MinFunc([]time.Time{time.Now(), f.readingUntil[from]}, time.Time.Compare)
+	return slices.MinFunc([]time.Time{time.Now(), f.readingUntil[from.Name]}, time.Time.Compare)
 }
 
 // sendReceipts has a node send them from now on, for so long.
 func (f *fabric) sendReceipts(node *topology.Node, d time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.readingUntil[node] = time.Now().Add(d)
+	f.readingUntil[node.Name] = time.Now().Add(d)
 }
 
 // breakLink waits as long as a real link does for a peer that has gone silent.
