@@ -46,4 +46,4 @@ In none did the operator meet a fork, so the way out is tested only by the scrip
 ## What is left
 
 - A line that was cut off can commit until its first placer next asks: about a second after the links return, or longer if no root knows better.
-- Layouts spread by their revision alone. If the wrong line has the higher one, all nodes follow its seats before an operator has chosen. We had expected the shards' reports to correct that, but [unseated replicas leave](bugs/a-forked-map-gave-a-shard-to-old-disks.md).
+- Until they [recorded their line](epochs-of-the-layout.md), layouts spread by their revision alone. If the wrong line has the higher one, all nodes follow its seats before an operator has chosen. We had expected the shards' reports to correct that, but [unseated replicas leave](bugs/a-forked-map-gave-a-shard-to-old-disks.md).

@@ -1,6 +1,6 @@
 # A later map undoes a return to copies
 
-**Class:** loss. **State:** fixed.
+**Class:** loss. **State:** fixed, but for a clock that has gone back.
 
 **Found by** an independent tester (a model).
 
@@ -19,7 +19,9 @@ That took a later map which had been rebuilt, or had seen over eight restarts of
 
 A round's time is above every time that it has seen, so no clock makes a line fork from its own past, or from one that an operator has just given up. A clock that was ahead can cause a needless fork, which loses nothing.
 
-**What is left.** The later disk still wins if the copies were started under a clock that stood before the override. It does so too if cbf88cf3 wrote that disk, since it recorded no times and has dropped the rounds.
+**What is left.** The later disk still wins if the copies were started under a clock that stood before the override. Without the times, nothing tells that from a machine which an override has given up. `TestAnAbandonedForcedRoundIsAForkWhateverTheClocks` shows it, and is expected to fail.
+
+A disk of cbf88cf3 used to win too, since that release recorded no times. But a round with a time is from a later release, and so cannot have come before a forced round without one. That is now a fork, whatever the clocks say.
 
 **Cost.** About 140 bytes in the map for each cold start since the last rebuild. The fields are optional, and cbf88cf3 ignores them.
 

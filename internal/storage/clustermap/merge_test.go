@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -53,4 +54,20 @@ func TestAMapMergesALayoutOfAnotherLineUnlessItsShardHasGoneOn(t *testing.T) {
 			t.Errorf("%s: the layout is %+v", name, m.Layout)
 		}
 	}
+}
+
+// Release cb4f9845 has made the later layout, so that has no epoch.
+func TestALayoutWithoutAnEpochUnseatsNoShardThatHasGoneOn(t *testing.T) {
+	const unseated = "the abandoned line has the shard"
+	knownbug.Expect(t, unseated, func(t *testing.T) {
+		var m Map
+		m.BeginEpoch(1)
+		for seat := range topology.Replicas {
+			m.Apply(Update{Voids: true, Starts: &seat})
+		}
+		m.CatchUp(topology.Layout{Revision: 9, Seats: map[int][topology.Replicas]string{0: {"spare-0", "spare-1", "spare-2"}}})
+		if len(m.Layout.Seats) > 0 {
+			t.Error(unseated)
+		}
+	})
 }

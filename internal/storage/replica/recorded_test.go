@@ -342,3 +342,36 @@ func requireNoReadWithoutALeafsWrite(t *testing.T, rootDelay time.Duration, dist
 		}
 	})
 }
+
+// The shard goes on from copies while the server that has confirmed a later write is away, and then a later disk returns.
+func TestTheRunbookForHaltedReplicasBringsTheShardBack(t *testing.T) {
+	long.Only(t)
+	inShard(t, options{writersRecord: true}, func(s *shard) {
+		s.save(x.with(1))
+		time.Sleep(time.Second)
+		copies := s.backUpAll()
+		s.save(y.with(2))
+		time.Sleep(time.Second)
+		s.flush(C)
+		later, floor := s.backup(C), s.confirmed().Of(0)
+		for i, disk := range copies {
+			s.restore(i, disk)
+		}
+		s.wipeWriters()
+		s.start(A, B, C)
+		other := point{"other", 1}
+		s.save(other.with(3))
+		s.restore(C, later)
+		s.start(C)
+		s.await("halted", func() bool { return s.status(A).Halted && s.status(B).Halted && s.status(C).Halted })
+		s.wipeWriters()
+		s.recordFloor(series.Residue{Modulus: 1}, floor) // as the server that was away has it
+
+		s.crash(A, B, C)
+		s.wipe(C)
+		s.start(A, B, C)
+		s.overrideOnceBlocked(A)
+		s.save(y.with(2))
+		s.expect(values{x: 1, y: 2, other: 3}, A, B, C)
+	})
+}

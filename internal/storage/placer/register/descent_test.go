@@ -4,6 +4,8 @@ import (
 	"maps"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 func TestAnAbandonedLineWithAForcedRoundOrManyRestartsIsAFork(t *testing.T) {
@@ -50,6 +52,27 @@ func TestAnAbandonedLineWithAForcedRoundOrManyRestartsIsAFork(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnAbandonedForcedRoundIsAForkWhateverTheClocks(t *testing.T) {
+	const undone = "the abandoned line has undone the present one"
+	knownbug.Expect(t, undone, func(t *testing.T) {
+		inFleet(t, func(f *fleet) {
+			copies := maps.Clone(f.disks)
+			f.mustRun(Change{Force: true})
+			abandoned := f.disks["b"]
+			abandoned.Accepted.Descent.ForcedAt += time.Hour.Milliseconds()
+			for name, disk := range copies {
+				f.start(name, disk)
+			}
+			f.mustRun(Change{Data: func([]byte) ([]byte, error) { return []byte("present"), nil }})
+			f.start("b", abandoned)
+			f.direct["d"] = nil // so that every quorum has b
+			if v, err := f.run(firstFour, Change{}); err == nil && string(v.Data) != "present" {
+				f.t.Error(undone)
+			}
+		})
+	})
 }
 
 func TestAForcedRoundGivesUpEarlierRestartsThatItNeverSaw(t *testing.T) {
