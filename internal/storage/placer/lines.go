@@ -73,7 +73,7 @@ func (c *Client) giveUp(refused topology.Layout, r Refusal, placers []string) er
 	return nil
 }
 
-// Doubt has the node ask the map, since a neighbour's layout is of another line. It does not wait for that.
+// Doubt has the node ask the map, since its layout may be wrong, as when a neighbour's is of another line. It does not wait for that.
 func (c *Client) Doubt() {
 	if local := c.localPlacer(); local != nil {
 		flow.Signal(local.doubted)
