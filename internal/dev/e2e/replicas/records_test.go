@@ -37,7 +37,13 @@ func goBackToCopies(t *testing.T) *e2e.Cluster {
 func TestCopiesOfAllDisksWaitForAnOverride(t *testing.T) {
 	t.Parallel()
 	c := goBackToCopies(t)
-	c.Up("--wait", "0")
+	c.Start("root-0") // a replica that asks before the root listens is not told of the later write
+	c.AwaitReady("root-0")
+	for _, n := range c.State().Nodes {
+		if n.Name != "root-0" {
+			c.Start(n.Name)
+		}
+	}
 	awaitBlocked(t, c, "`sluice override`", replicas...)
 	if status, text, err := post(t.Context(), c.URL, of("m", 2, -1)); status != http.StatusServiceUnavailable {
 		t.Errorf("a write gets %d %s, %v", status, text, err)
