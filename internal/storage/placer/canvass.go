@@ -39,9 +39,9 @@ type testimony struct {
 	// Copy is the Outline of the last value that it has accepted.
 	Copy    register.Value `json:",omitzero"`
 	Placers []string       `json:",omitempty"`
-	// Revision and AddedSum are those of its layout.
-	Revision, AddedSum uint64           `json:",omitzero"`
-	Layout             *topology.Layout `json:",omitzero"`
+	// Revision, Epoch and AddedSum are those of its layout.
+	Revision, Epoch, AddedSum uint64           `json:",omitzero"`
+	Layout                    *topology.Layout `json:",omitzero"`
 	// Sites are those of its topology file.
 	Sites topology.Sites `json:",omitempty"`
 }
@@ -55,7 +55,7 @@ func (p *Placer) testify(_ *topology.Node, wantsLayout bool) (testimony, error) 
 	}
 	v, _ := p.member.Accepted()
 	layout := p.Topology.Snapshot().Layout()
-	t := testimony{Copy: v.Outline(), Placers: p.heardOf(), Revision: layout.Revision, AddedSum: layout.AddedSum}
+	t := testimony{Copy: v.Outline(), Placers: p.heardOf(), Revision: layout.Revision, Epoch: layout.Epoch, AddedSum: layout.AddedSum}
 	t.Sites = p.Topology.Snapshot().File().Sites
 	if wantsLayout {
 		t.Layout = &layout

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -36,6 +37,8 @@ type Client struct {
 	OnMove func(placers []string)
 	// Tokens is nil on a node without credentials.
 	Tokens *token.Registry
+
+	isShutOut atomic.Bool
 
 	mu sync.Mutex
 	// placers are those that the map itself has last named, and hints those that another node has named since.

@@ -29,6 +29,8 @@ const (
 type news struct {
 	Placers []string
 	Layout  *topology.Layout `json:",omitzero"`
+	// IsOfOtherLine says that the node's layout is, so that it should ask the map.
+	IsOfOtherLine bool `json:",omitzero"`
 }
 
 // Hint tells the client who keeps the map, by another node's word.
@@ -58,7 +60,9 @@ func (p *Placer) takeNews(_ *topology.Node, n news) (struct{}, error) {
 	if layout, ok := n.Layout.CompletedBy(p.Topology.Snapshot().Layout()); ok {
 		p.Adopt(layout)
 	}
-	p.Hint(n.Placers)
+	if p.Hint(n.Placers); n.IsOfOtherLine {
+		p.Doubt()
+	}
 	return struct{}{}, nil
 }
 
@@ -80,16 +84,19 @@ func (p *Placer) inform(ctx context.Context, heard testimonies, placers []string
 		theirs := heard[n.Name]
 		return !containsAll(theirs.Placers, placers) || theirs.Revision < layout.Revision && theirs.AddedSum != layout.AddedSum
 	}
+	isOfOtherLine := func(n *topology.Node) bool {
+		return layout.Excludes(topology.Stamp{Epoch: heard[n.Name].Epoch, Revision: heard[n.Name].Revision})
+	}
 	var behind []*topology.Node
 	for _, n := range t.Nodes {
-		if theirs, ok := heard[n.Name]; ok && (missesNodes(n) || theirs.Revision < layout.Revision) {
+		if theirs, ok := heard[n.Name]; ok && (missesNodes(n) || theirs.Revision < layout.Revision || isOfOtherLine(n)) {
 			behind = append(behind, n)
 		}
 	}
 	failures := p.callEach(behind, func(n *topology.Node) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		told := news{Placers: placers}
+		told := news{Placers: placers, IsOfOtherLine: isOfOtherLine(n)}
 		if theirs := heard[n.Name]; theirs.Revision < layout.Revision {
 			told.Layout = layout.Abridged(theirs.AddedSum)
 		}

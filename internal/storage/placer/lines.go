@@ -2,6 +2,7 @@ package placer
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -15,7 +16,7 @@ import (
 // the map's layout instead. But a node that holds a contested shard keeps its own, and so stays without the map's
 // answer, which its replica needs to start. Its disk is then neither served nor erased.
 
-// ErrOtherLine is the failure of every request from a node that holds a contested shard.
+// ErrOtherLine is the failure of every request from a node that holds a contested shard. The reply then still has the Row.
 var ErrOtherLine = fault.New(fault.Unavailable, "this node got its seat in a past that the cluster has left, as by a return to copies, "+
 	"and its shard has gone on without it; stop the node, move its folder away, and start it on an empty one")
 
@@ -35,13 +36,17 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 		known := c.Topology.Snapshot().Layout()
 		reply, err := c.send(ctx, req, known)
 		switch {
-		case err != nil || reply.Refusal == nil:
+		case err != nil:
 			return reply, err
+		case reply.Refusal == nil:
+			c.isShutOut.Store(false)
+			return reply, nil
 		case req.Offer == nil || req.Offer.Stamp() != known.Stamp():
 			req.Offer = &known
 		default:
 			if err := c.giveUp(known, *reply.Refusal, reply.Placers); err != nil {
-				return Reply{}, err
+				c.isShutOut.Store(errors.Is(err, ErrOtherLine))
+				return reply, err
 			}
 			req.Offer = nil
 		}
@@ -72,6 +77,9 @@ func (c *Client) giveUp(refused topology.Layout, r Refusal, placers []string) er
 	}
 	return nil
 }
+
+// IsShutOut reports whether the map's last answer was ErrOtherLine.
+func (c *Client) IsShutOut() bool { return c.isShutOut.Load() }
 
 // Doubt has the node ask the map, since its layout may be wrong, as when a neighbour's is of another line. It does not wait for that.
 func (c *Client) Doubt() {

@@ -54,7 +54,7 @@ type Reply struct {
 	// Layout is set if it is later than the asker's.
 	Layout *topology.Layout `json:",omitzero"`
 	Tokens TokenExchange    `json:",omitzero"`
-	// With a Refusal, the request has had no effect. The Client returns no such reply.
+	// With a Refusal, the request has had no effect. The Client then asks again, or fails.
 	Refusal *Refusal `json:",omitzero"`
 }
 

@@ -394,6 +394,13 @@ func TestACancelledLearnerThatIsAddedAfterAllKeepsItsDisk(t *testing.T) {
 	})
 }
 
+// adoptWithoutEpoch gives a machine another's layout, as release cb4f9845 passes that on. It is then taken from any line.
+func (c *cluster) adoptWithoutEpoch(machine, from int) {
+	layout := c.machines[from].placer.Topology.Snapshot().Layout()
+	layout.Epoch = 0
+	c.machines[machine].placer.Adopt(layout)
+}
+
 // A restore has left the shard's later replicas behind, and they run on.
 func TestAReplicaThatServesIsSetAsideWhenStrangersReleaseIt(t *testing.T) {
 	long.Only(t)
@@ -416,7 +423,7 @@ func TestAReplicaThatServesIsSetAsideWhenStrangersReleaseIt(t *testing.T) {
 		c.awaitReady(A, B, C)
 
 		reunite()
-		c.machines[A].placer.Adopt(c.machines[G].placer.Topology.Snapshot().Layout())
+		c.adoptWithoutEpoch(A, G)
 		if c.awaitMoves("released", func() bool { return c.seatOf(A) == topology.NoSeat }); !c.hasSetAside(A) {
 			c.t.Error("A has erased its disk")
 		}

@@ -170,8 +170,9 @@ func (s *session) storeAt(ctx context.Context, index uint64) *store.Store {
 func newRecovery(s *session) (*recovery.MapSync, *recovery.StandIn) {
 	cfg := recovery.Config{
 		Loop: s.Loop, Node: s.node, Shard: s.cfg.Self.Shard, Seat: s.self, AskMap: s.cfg.Placers.Do, Occupant: s.peers.node,
-		IsAway:    func(seat int) bool { return s.contacts[seat].isAway() },
-		WantsNews: func() bool { return s.guests.isUnseated(s.self) }, WantsUpgrade: s.mayUpgrade, StopCopying: s.borrowers.stop,
+		IsAway:                func(seat int) bool { return s.contacts[seat].isAway() },
+		WantsNews:             func() bool { return s.guests.isUnseated(s.self) || s.cfg.Placers.IsShutOut() },
+		OnOverriddenElsewhere: func() { s.End(errOverriddenElsewhere) }, WantsUpgrade: s.mayUpgrade, StopCopying: s.borrowers.stop,
 		OnRow: s.notaries.Hear,
 	}
 	mapSync := recovery.NewMapSync(cfg)

@@ -366,9 +366,25 @@ func TestVotersHaltWhenTheyHearThatAnOverrideServesTheirShardElsewhere(t *testin
 		reunite := c.overrideBesideAPartition()
 		c.pass(time.Minute)
 		reunite()
-		c.machines[A].placer.Adopt(c.machines[G].placer.Topology.Snapshot().Layout())
-		c.awaitMoves("halted", func() bool { return c.status(G).Halted && c.status(H).Halted && c.status(I).Halted })
-		c.pass(time.Minute)
-		c.expect(c.want, A)
+		c.impose(false, func(r route) bool { return r.method == "map.news" }) // so that only A can tell them
+		c.adoptWithoutEpoch(A, G)
+		c.requireOnlyTheOverrideServes()
 	})
+}
+
+func TestVotersHaltWhenTheMapSaysThatAnOverrideServesTheirShardElsewhere(t *testing.T) {
+	long.Only(t)
+	inCluster(t, func(c *cluster) {
+		reunite := c.overrideBesideAPartition()
+		c.pass(time.Minute)
+		reunite()
+		c.requireOnlyTheOverrideServes()
+	})
+}
+
+func (c *cluster) requireOnlyTheOverrideServes() {
+	c.t.Helper()
+	c.awaitMoves("halted", func() bool { return c.status(G).Halted && c.status(H).Halted && c.status(I).Halted })
+	c.pass(time.Minute)
+	c.expect(c.want, A)
 }

@@ -38,6 +38,7 @@ type Network interface {
 
 // Placers keep the cluster's map.
 type Placers interface {
+	IsShutOut() bool
 	Do(ctx context.Context, req placer.Request) (placer.Reply, error)
 }
 

@@ -411,6 +411,7 @@ func TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt(t *testing.T) {
 		}
 		f.arm()()
 		f.expectHalves()
+		later := f.layouts[0].Snapshot().Layout()
 		f.crash(f.all()...)
 		f.restartRoots()
 		for i, disk := range disks {
@@ -423,6 +424,7 @@ func TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt(t *testing.T) {
 			f.replaceFolder(i, datadir.StoreDir, nil)
 		}
 		f.start(f.all()...)
+		f.machines[A].placer.Adopt(later) // before the parent has started, or the map would refuse it
 		if time.Sleep(time.Minute); f.isCut(A) || !f.status(A).Blocked || f.read(A, 0) != nil {
 			f.t.Fatalf("the parent does not wait for an operator:\n%s", f.describe())
 		}

@@ -214,6 +214,8 @@ func (r *Replica) explain(v *view) string {
 	const needsMap = "which needs a quorum of the map"
 	absent := strings.Join(away, " and ")
 	switch {
+	case v.isOfOtherLine():
+		return placer.ErrOtherLine.Message
 	case v.obstacle == raft.OtherFounding:
 		return fmt.Sprintf("its disk was initialized at %s, but the cluster uses the data of another `sluice init`; "+
 			"move its folder away, or see `sluice override --keep-founding`", v.History.Founding)
@@ -248,9 +250,6 @@ func (r *Replica) explain(v *view) string {
 }
 
 func explainMapFailure(v *view) string {
-	if v.isOfOtherLine() {
-		return placer.ErrOtherLine.Message
-	}
 	return fault.From(v.mapFailure).Message + "; if those are gone for good, see `sluice override`"
 }
 

@@ -40,6 +40,8 @@ type Config struct {
 	WantsUpgrade func() bool
 	// OnRow is given the shard's row from each of the map's replies.
 	OnRow func(clustermap.Row)
+	// OnOverriddenElsewhere is called if the replica serves, but an override has given its shard to nodes of another line.
+	OnOverriddenElsewhere func()
 	// StopCopying ends any refill or mend. It is called before the Raft node hears of another history.
 	StopCopying func()
 }
@@ -169,6 +171,10 @@ func (m *MapSync) hear(q raft.Question, req placer.Request, reply placer.Reply, 
 		close(m.tried)
 	}
 	m.IsAsking, m.answered, m.Failure = false, m.Loop.Now, err
+	if own := m.Node.Status(); errors.Is(err, placer.ErrOtherLine) && own.Role != raft.Recovering &&
+		reply.Row.Reseed.History.LostAt > own.History.LostAt {
+		m.OnOverriddenElsewhere()
+	}
 	if err != nil {
 		m.pause = min(max(2*m.pause, minPause), PollEvery)
 		return
