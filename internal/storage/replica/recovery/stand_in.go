@@ -73,8 +73,9 @@ func (s *StandIn) Step(syncTime time.Duration, isUrgent bool) {
 	if isUrgent {
 		s.urge(learner)
 	}
-	// A partner that answers every call too late commits nothing, though its own calls arrive.
-	isSilent := s.IsAway(partner) || s.IsUnanswered(partner) && s.Node.Leader() == s.Seat
+	// A partner that answers every call too late commits nothing, though its own calls arrive. So those do not end a
+	// wait that has begun, also if it leads.
+	isSilent := s.IsAway(partner) || s.IsUnanswered(partner) && (s.Node.Leader() == s.Seat || !s.stuck.IsZero())
 	isStuck := isUrgent || s.Node.Leader() == raft.None || isSilent || status.Commit.Index < status.Last.Index
 	switch {
 	case !isStuck:
