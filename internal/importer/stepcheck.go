@@ -130,7 +130,7 @@ func (c *stepCheck) compare(ctx context.Context) error {
 	}
 	for key, known := range c.batch {
 		for _, s := range known {
-			if s.hasBetween && s.equal < s.samples.Len() && (!c.Replace || !s.isExcerpt()) {
+			if s.hasBetween && s.equal < s.samples.Len() {
 				return askAboutUnmarked(fmt.Sprintf("%s has no manifest, and its times are evenly spaced, while the cluster has a sample of %.300v "+
 					"between them, at %s; so it may hold steps or aggregates, which would count beside their samples",
 					s.export.name, series.Key(key), result.FormatTime(s.between)))
@@ -173,11 +173,6 @@ func (s *steppedSeries) match(saved chunk.Samples) {
 			s.between, s.hasBetween = t, true
 		}
 	}
-}
-
-// isExcerpt reports whether the series is some saved samples that a person has picked from an export, to correct them.
-func (s *steppedSeries) isExcerpt() bool {
-	return s.export.input == nil && !s.export.grid.hasEvenGaps && !slices.Contains(s.isSaved, false)
 }
 
 // repeatsOnly reports whether all the values are v.

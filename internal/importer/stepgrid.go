@@ -17,10 +17,25 @@ type stepGrid struct {
 	shortest int64
 	// hasEvenGaps says that some series has two like gaps in a row.
 	hasEvenGaps bool
+	// isOffCalendar says that some gap is no whole number of days, as every step of a calendar is.
+	isOffCalendar bool
 }
 
-// clockChange is the least by which a zone's clocks change.
-const clockChange = 30 * 60 * 1000
+// The least and the most by which a zone's clocks change for summer time.
+const (
+	minClockChange = 30 * 60 * 1000
+	maxClockChange = 2 * 60 * 60 * 1000
+)
+
+// isWholeDays reports whether gap is one or more days, give or take a change of the clocks.
+func isWholeDays(gap int64) bool {
+	return gap > maxClockChange && (gap+maxClockChange)%calendar.Day <= 2*maxClockChange
+}
+
+// areAlike reports whether two gaps may be steps of one query. Only those of a calendar differ in length.
+func areAlike(a, b int64) bool {
+	return a == b || isWholeDays(a) && isWholeDays(b) && min(a, b) >= nearly(max(a, b))
+}
 
 // nearly returns the least length of another step of a calendar, which may be a February or a day of 23 hours.
 func nearly(step int64) int64 { return step - step/8 }
@@ -40,7 +55,8 @@ func (g *stepGrid) add(times []int64) {
 			g.step = gcd(g.step, gap)
 		}
 		g.shortest = min(cmp.Or(g.shortest, gap), gap)
-		g.hasEvenGaps = g.hasEvenGaps || min(gap, before) >= nearly(max(gap, before))
+		g.hasEvenGaps = g.hasEvenGaps || areAlike(gap, before)
+		g.isOffCalendar = g.isOffCalendar || !isWholeDays(gap)
 		before = gap
 	}
 	g.first, g.last = min(g.first, times[0]), max(g.last, times[len(times)-1])
@@ -59,7 +75,7 @@ func (g *stepGrid) mayBeSteps() bool { return g.hasTimes && (g.step != 1 || g.sh
 // calendarReach is the length of a step that follows a calendar, at the least. Such steps differ, as months do, or days
 // across a change of the clocks, and so their grid is much finer than they are. It is 0 for other times.
 func (g *stepGrid) calendarReach() int64 {
-	if g.step < clockChange || g.shortest <= g.step {
+	if g.isOffCalendar || g.step < minClockChange || g.shortest <= g.step {
 		return 0
 	}
 	return nearly(g.shortest)

@@ -429,13 +429,53 @@ func TestAFewRowsWithLabelsNeedNoFlag(t *testing.T) {
 	c.Sluice("import", sheet(t, "labels,timestamp,value|"+kwOfM+",T2,5")).Succeeded()
 	c.Sluice("import", "--replace", sheet(t, "labels,timestamp,value|"+kwOfM+",T1,7.5")).Succeeded()
 	const exported = "labels,timestamp,value,stale,series_id|" + kwOfM
-	c.Sluice("import", "--replace", sheet(t, exported+",T2,8.5,false,0")).Succeeded()
+	c.Sluice("import", "--replace", "--as-raw", sheet(t, exported+",T2,8.5,false,0")).Succeeded()
 	c.Sluice("import", "--replace", sheet(t, exported+",2027-01-03T00:00:00Z,99,false,0")).Exited(1, "between them")
 	const line = `{"metric":{"__name__":"kw","meter":"m"},"timestamps":[1798971300000,1798974900000],"values":[9.5,10.5]}`
 	c.Sluice("import", "--replace", "--unchecked", sheet(t, line)).Succeeded()
 	const want = "[7.5,9.5,3.5,4.5,8.5,10.5,6.5]"
 	if got := c.Sluice("export", "--match", "kw", "--all-time", "--format", "ndjson").Succeeded().Stdout; !strings.Contains(got, want) {
 		t.Errorf("the cluster holds %s, want %s", got, want)
+	}
+}
+
+func TestAFewSumsReplaceNoReadings(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	table := "time,meter,kw"
+	for _, day := range []string{"03", "04", "06"} {
+		table += fmt.Sprintf("|2027-01-%[1]s 00:00,m,1.5|2027-01-%[1]s 00:15,m,2.5", day)
+	}
+	c.Sluice("import", sheet(t, table)).Succeeded()
+	for _, flags := range []string{"03T00:59:59Z --step 1h", "03T23:59:59Z --step 1d", "04T23:59:59Z --step 1d", "06T23:59:59Z --step 1d"} {
+		sums := c.Sluice("export", strings.Fields("--match kw --format csv --agg sum --start 2027-01-03 --end 2027-01-"+flags)...).Succeeded().Stdout
+		_, rows, _ := strings.Cut(sums, "\n")
+		resaved := sheet(t, "labels,timestamp,value,stale,series_id|"+rows)
+		c.Sluice("import", "--replace", resaved).Exited(1, "between them", "\n0 samples saved")
+	}
+}
+
+func TestScatteredHoursNeedNoFlag(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	readings := func(value int, hours []int) string {
+		table := "labels,timestamp,value"
+		for _, hour := range hours {
+			table += fmt.Sprintf("|%s,%d,%d.5", kwOfM, 1798934400+hour*3600, value)
+		}
+		return sheet(t, table)
+	}
+	late := []int{3, 12, 20, 40}
+	var onTime []int
+	for hour := range 96 {
+		if !slices.Contains(late, hour) {
+			onTime = append(onTime, hour)
+		}
+	}
+	c.Sluice("import", readings(0, onTime)).Succeeded()
+	c.Sluice("import", readings(0, late)).Succeeded()
+	for i, corrected := range [][]int{{3, 12, 20}, {3, 11, 19, 30}, {3, 40, 75}} {
+		c.Sluice("import", "--replace", readings(i+1, corrected)).Succeeded()
 	}
 }
 
