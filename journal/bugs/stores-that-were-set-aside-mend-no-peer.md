@@ -10,4 +10,6 @@
 
 **Fix.** Each store in `damaged` whose manifest can be read is [one more source](../mending-from-stores-that-were-set-aside.md) of the shard's mends, and of an override of damage.
 
-**Test.** `TestStoresThatWereSetAsideMendTheThird`, `TestAnOverrideOfDamageKeepsWhatOnlyAStoreThatWasSetAsideHolds` and `TestAStoreThatWasSetAsideSuppliesNothingThatARollbackLost`.
+The fix at first took a folder that could not be opened for a peer that is away. A second tester made listing it fail, and the override then never ended. Such a store now supplies nothing, and stays where it is.
+
+**Test.** `TestAnOverrideOfDamageGoesOnBesideAStoreThatCannotBeOpened`, `TestStoresThatWereSetAsideMendTheThird`, `TestAnOverrideOfDamageKeepsWhatOnlyAStoreThatWasSetAsideHolds` and `TestAStoreThatWasSetAsideSuppliesNothingThatARollbackLost`.

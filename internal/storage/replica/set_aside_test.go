@@ -2,8 +2,12 @@ package replica
 
 import (
 	"maps"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
@@ -55,6 +59,28 @@ func TestAnOverrideOfDamageKeepsWhatOnlyAStoreThatWasSetAsideHolds(t *testing.T)
 	}
 }
 
+func TestAnOverrideOfDamageGoesOnBesideAStoreThatCannotBeOpened(t *testing.T) {
+	t.Parallel()
+	inStory(t, options{limits: tinyLimits}, func(s *story) {
+		day := newMeterDay(daysAgo(10), 20, 50)
+		day[1:].addTo(s.want)
+		for i, path := range s.sealDayAndCrash(day) {
+			s.damage(i, path, 10, 1)
+		}
+		s.hideStores(A)
+		s.machines[A].intercept(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpList && strings.Contains(op.Path, datadir.DamagedDir+"/store") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		s.start(A, B, C)
+		time.Sleep(4 * scrub.MinRest)
+		s.mustOverride()
+		s.awaitWhole(s.want, A, B, C)
+	})
+}
+
 func TestAStoreThatWasSetAsideSuppliesNothingThatARollbackLost(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
@@ -86,6 +112,8 @@ func TestMendsFromStoresThatWereSetAsideCatchMutants(t *testing.T) {
 	catchMutants(t, map[string][]string{
 		"the seed asks only live stores": {override, "salvager.go", "return append(live, setAside...)", "return live"},
 		"a store stays in its history":   {override, "datadir/set_aside.go", "reach <= former.Through", "reach < 0"},
+		"an override waits for a store that cannot be opened": {"TestAnOverrideOfDamageGoesOnBesideAStoreThatCannotBeOpened",
+			"mend/set_aside.go", "err.Error(), store.ErrOutOfStep)", "err.Error(), context.DeadlineExceeded)"},
 		"a forked store supplies": {"TestAStoreThatWasSetAsideSuppliesNothingThatARollbackLost", "mend/set_aside.go",
 			" && s.extent.IsHeldBy(log)", ""},
 	})

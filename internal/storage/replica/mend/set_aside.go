@@ -75,8 +75,8 @@ func (s setAsideSource) Supply(ctx context.Context, w repair.Want, bytes int) (r
 	}
 	defer s.stores.gate.Unlock()
 	source, err := s.stores.load(s.folder)
-	if err != nil { // it is not wrapped, since the store has not said that it lacks the samples
-		return repair.Page{}, fmt.Errorf("the folder %s cannot be opened: %s", s.folder, err.Error())
+	if err != nil { // an override must not wait for it, since the fault that has put it there may last
+		return repair.Page{}, fmt.Errorf("the folder %s cannot be opened (%s): %w", s.folder, err.Error(), store.ErrOutOfStep)
 	}
 	if !w.IsChecked() && (source.Losses().Count < s.losses || !source.isContinuedBy(s.stores.status())) {
 		return repair.Page{}, store.ErrOutOfStep
