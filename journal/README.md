@@ -86,6 +86,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 ## Writes and recovery
 
 - [Mending from stores that were set aside](mending-from-stores-that-were-set-aside.md): what a store in `damaged` may supply.
+- [Epochs of the layout](epochs-of-the-layout.md): telling the running line from one that a return to copies has abandoned.
 - [Declaring an edit](declaring-an-edit.md): how a leader keeps a late deletion or replacement from changing later writes.
 - [Labels that tell senders apart](labels-that-tell-senders-apart.md): what OTLP and the line protocol may leave out, and what not.
 - [Each shard is an ordered log](an-ordered-log.md): Raft in place of a vote on each sample, with the two side by side.
