@@ -3,15 +3,34 @@ package promql
 import (
 	"errors"
 	"maps"
+	"strings"
 
 	"github.com/prometheus/prometheus/util/annotations"
 )
+
+const (
+	// maxNotes limits the warnings and remarks that a query collects, and maxNoteBytes the text of each.
+	maxNotes, maxNoteBytes = 20, 400
+	// MaxNotesBytes limits the text of a plan's Notes, but for the positions and figures that printing adds.
+	MaxNotesBytes = maxNotes * maxNoteBytes
+)
+
+// shortened cuts the middle out of a note that quotes a long label. Its start says what is wrong, and its end in which metric.
+func shortened(note error) error {
+	const gap, tail = "...", 100
+	text := note.Error()
+	if len(text) <= maxNoteBytes {
+		return note
+	}
+	text = text[:maxNoteBytes-len(gap)-tail] + gap + text[len(text)-tail:]
+	return finalNote{text: strings.ToValidUTF8(text, ""), isInfo: errors.Is(note, annotations.PromQLInfo)}
+}
 
 func (p *Plan) note(note error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.notes) < maxNotes {
-		p.notes.Add(note)
+		p.notes.Add(shortened(note))
 	}
 }
 

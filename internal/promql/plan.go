@@ -27,8 +27,6 @@ const (
 	MaxSteps = 100_000_000
 	// MaxOperators limits the selectors, functions, operators and numbers of one query.
 	MaxOperators = 400
-	// maxNotes limits the warnings that a query collects.
-	maxNotes = 20
 )
 
 // A Plan is a compiled query, for one run of it.

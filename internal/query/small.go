@@ -17,11 +17,12 @@ const sampleBytes = 64 << 10
 // admit returns the query's delivery once it has memory, or has ended as a small query while it waited.
 func (r *Result) admit() (*delivery, error) {
 	var small *delivery
+	borrowed := flow.HeldInSmall(r.ctx)
 	floor, err := r.engine.queue.Admit(r.ctx, admission.Query{
 		Request: r.req.Request, ShardCount: r.req.topology.Shards, PromQL: r.query.PromQL,
 		Sender: r.who.Sender, Part: r.part, IsImpatient: r.who.IsImpatient,
 		LeafShare: r.engine.leafShare(r.req),
-		Floor:     r.engine.floor(r.req) + clientFloor + r.who.Overhead,
+		Floor:     r.engine.floor(r.req) + clientFloor + r.who.Overhead + borrowed,
 		RunIfSmall: func(ctx context.Context) bool {
 			if !r.who.Task && r.isInteractive() {
 				small = r.runBriefly(ctx, r.req, admission.SmallBytes)
@@ -34,6 +35,7 @@ func (r *Result) admit() (*delivery, error) {
 	if floor == nil {
 		return small, err
 	}
+	flow.LeaveSmall(r.ctx, floor.Split(borrowed))
 	return r.deliver(r.req, floor, clientFloor), nil
 }
 

@@ -72,12 +72,13 @@ func (l *Ledger) Hold(ctx context.Context, bytes int64) error {
 
 // holdAtOnce returns nil if the request has to wait. A small query must not need common bytes, so it may take Small
 // memory. But a crowd with long queries leaves half of that to the parsers, and to the small queries themselves.
+// And each long one leaves as much again of the other half, so that a shorter one still fits behind the crowd.
 func (l *Ledger) holdAtOnce(bytes int64) *Reservation {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	pool, small := Plans, &l.pools[Small]
 	if len(l.pools[Plans].queue) > 0 || bytes > l.free(Plans) {
-		if pool = Small; bytes > l.free(Small) || bytes > ordinaryBytes && small.used+bytes > small.own/2 {
+		if pool = Small; bytes > l.free(Small) || bytes > ordinaryBytes && small.used+2*bytes > small.own/2 {
 			return nil
 		}
 	}
@@ -92,6 +93,40 @@ func (r *Request) add(memory *Reservation) (isAdded bool) {
 		r.held = append(r.held, memory)
 	}
 	return !r.hasEnded
+}
+
+// HeldInSmall returns how much of what Hold has reserved for ctx's request is Small memory.
+// A query that may last for hours adds that to its floor, and calls LeaveSmall once it is admitted.
+func HeldInSmall(ctx context.Context) (bytes int64) {
+	r := requestOf(ctx)
+	if r == nil {
+		return 0
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, memory := range r.held {
+		if memory.pool == Small {
+			bytes += memory.bytes
+		}
+	}
+	return bytes
+}
+
+// LeaveSmall gives ctx's request the replacement for the Small memory that HeldInSmall has counted. It releases what is left over.
+func LeaveSmall(ctx context.Context, replacement *Reservation) {
+	defer replacement.Release()
+	r := requestOf(ctx)
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, memory := range r.held {
+		if memory.pool == Small && memory.bytes <= replacement.bytes {
+			r.held[i] = replacement.Split(memory.bytes)
+			memory.Release()
+		}
+	}
 }
 
 // KeepBuffers takes over the memory of a handler's buffers from a query that is closing, and keeps it until the end of ctx's

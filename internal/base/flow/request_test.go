@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 func TestARequestKeepsItsLargestBuffersUntilItEnds(t *testing.T) {
@@ -75,8 +76,45 @@ func TestACrowdWithLongQueriesLeavesRoomForOthers(t *testing.T) {
 		if free, own := ledger.Free(flow.Small), ledger.Own(flow.Small); free < own/2 {
 			t.Errorf("small queries have %d of %d bytes", free, own)
 		}
-		if err := hold(20 << 10); err != nil {
-			t.Errorf("an ordinary plan gets %v", err)
+		for _, bytes := range []int64{200 << 10, 20 << 10} {
+			if err := hold(bytes); err != nil {
+				t.Errorf("a plan of %d bytes gets %v", bytes, err)
+			}
+		}
+	})
+}
+
+func TestAnAdmittedRequestGivesSmallMemoryBack(t *testing.T) {
+	ledger := flow.NewLedger(32 << 20)
+	crowd := ledger.Charge(flow.Plans, ledger.Limit(flow.Plans))
+	ctx, request := flow.WithRequest(t.Context())
+	for _, bytes := range []int64{1000, 100_000} {
+		if err := ledger.Hold(ctx, bytes); err != nil {
+			t.Fatal(err)
+		}
+	}
+	crowd.Release()
+	flow.LeaveSmall(ctx, ledger.Charge(flow.Large, flow.HeldInSmall(ctx)))
+	if small, large, all := flow.HeldInSmall(ctx), ledger.Borrowed(flow.Large), ledger.Reserved(); small != 0 || large != 101_000 || all != large {
+		t.Errorf("the request holds %d bytes: %d in Small, and %d in Large", all, small, large)
+	}
+	if request.End(); ledger.Reserved() != 0 {
+		t.Errorf("%d bytes outlive the request", ledger.Reserved())
+	}
+}
+
+func TestACrowdWithOrdinaryPlansLeavesRoomForSmallQueries(t *testing.T) {
+	knownbug.Expect(t, "the crowd has left no room", func(t *testing.T) {
+		ledger := flow.NewLedger(flow.Capacity(2 << 30))
+		ledger.Charge(flow.Large, ledger.Limit(flow.Large))
+		ctx, _ := flow.WithRequest(t.Context())
+		ctx, cancel := context.WithCancel(ctx)
+		cancel() // so that a plan which does not fit is refused at once
+		for range 2000 {
+			_ = ledger.Hold(ctx, 30<<10)
+		}
+		if _, err := ledger.Reserve(flow.Small, 1<<20); err != nil {
+			t.Errorf("the crowd has left no room: %v", err)
 		}
 	})
 }

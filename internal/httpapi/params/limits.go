@@ -37,7 +37,8 @@ const (
 const (
 	keptTextBytes  = 2 // for each byte
 	keptTokenBytes = 64
-	// operatorTokenBytes comes on top for each token that may be an operator. The costliest are a selector and the sign beside it.
+	// operatorTokenBytes comes on top for each token that may be an operator, as a matcher's cannot.
+	// The costliest are a selector and the sign beside it.
 	operatorTokenBytes = 1 << 10
 )
 
@@ -112,6 +113,7 @@ func PlanBytes(query string) int64 {
 // lexed is what the limits need to know of PromQL texts before they are parsed.
 type lexed struct {
 	tokens, strings int
+	matcherTokens   int // those between a selector's braces
 	patterns        []string
 	replaces        bool // a pattern is that of a label_replace, which the planner compiles
 }
@@ -121,6 +123,7 @@ func lex(texts []string) (l lexed) {
 	for _, text := range texts {
 		var previous, item parser.Item
 		var open brackets
+		var inBraces bool
 		lexer := parser.Lex(text)
 		for lexer.NextItem(&item); item.Typ != parser.EOF && item.Typ != parser.ERROR; lexer.NextItem(&item) {
 			if l.tokens++; l.tokens > maxSelectorTokens {
@@ -129,6 +132,10 @@ func lex(texts []string) (l lexed) {
 			if item.Typ == parser.COMMENT {
 				continue
 			}
+			if inBraces {
+				l.matcherTokens++
+			}
+			inBraces = item.Typ == parser.LEFT_BRACE || inBraces && item.Typ != parser.RIGHT_BRACE
 			if item.Typ == parser.STRING {
 				l.addString(item.Val, previous.Typ == parser.EQL_REGEX || previous.Typ == parser.NEQ_REGEX, open.inPattern())
 			}
@@ -194,8 +201,8 @@ func (l lexed) checkAsQuery() (tokenCosts, error) {
 }
 
 func (l lexed) queryCosts() tokenCosts {
-	tokens := int64(l.tokens)
-	return tokenCosts{tokens * queryTokenBytes, tokens*keptTokenBytes + min(tokens, promql.MaxOperators)*operatorTokenBytes}
+	tokens, operators := int64(l.tokens), int64(min(l.tokens-l.matcherTokens, promql.MaxOperators))
+	return tokenCosts{tokens * queryTokenBytes, tokens*keptTokenBytes + operators*operatorTokenBytes}
 }
 
 func checkLimits(size selector.Size) error {

@@ -115,6 +115,7 @@ func TestARequestHoldsMemoryForItsPlan(t *testing.T) {
 		"query=m" + numbered(` or kw{device="ied-#"}`, 199), "query=m" + numbered("%2B1", 190), "query=" + numbered("abs(", 390) + "m" + numbered(")", 390),
 		"query=m" + numbered(" / on (a) group_left sum by (a) (rate(m[1h]))", 60), "query=sum by (" + numbered("a#,", 1900) + ") (m)",
 		"query=m{" + numbered(`a#="b",`, 900) + "}", `query=m{a=~"` + numbered("meter-#|", 10_000) + `"}`, `query=m{a=~"` + numbered(".*#.*|", 500) + `"}`,
+		"query=m{" + numbered(`a!="#",`, 100) + "}", "query=m" + numbered(`%2B{a="#"}`, 90), "query=m" + numbered(` or m{a=~"#.*",b!="c",d!="e"}`, 90),
 		"query=m" + numbered(` or m{a=~"#.*"}`, 199), `query=label_replace(m,"a","$1","b","` + numbered("(.?)", 200) + `")`,
 		"query=m" + numbered(` or label_replace(m,"a","$1","b","(.*)#")`, 90), "query=m" + numbered(" or max_over_time(m[1d:1m])", 90),
 		strings.Repeat(`match[]=m&`, 60) + numbered("extra_label=a#=b&", 60), "query=m" + numbered("%2Bm", 60) + numbered("&extra_label=a#=b", 60),
@@ -143,6 +144,12 @@ func TestARequestHoldsMemoryForItsPlan(t *testing.T) {
 		if held > ledger.Reserved()+copies*slack {
 			t.Errorf("%.70q holds %d bytes, with %d reserved", parameters, held/copies, ledger.Reserved()/copies)
 		}
+	}
+}
+
+func TestMatchersAreNotChargedAsOperators(t *testing.T) {
+	if bytes := PlanBytes("m{" + numbered(`device!="#",`, 100) + "}"); bytes > 40<<10 {
+		t.Errorf("a selector with 100 matchers is charged %d bytes", bytes)
 	}
 }
 

@@ -26,6 +26,9 @@ const (
 	minHeldBytes, maxHeldBytes = 32 << 10, 1 << 20
 	// pieceTextBytes covers a decoder, and the text of one piece beyond what is held back.
 	pieceTextBytes = 48<<10 + 48*chunk.MaxSamples + 6*series.MaxLabelBytes
+	// An answer's ending is made twice before it joins the text. notesBytes covers the plan's notes in it, of which JSON
+	// may spell each byte in six. shardNameBytes covers a shard in the warnings that list those, and in their drafts.
+	notesBytes, shardNameBytes = 2 * 6 * promql.MaxNotesBytes, 64
 	// idleBytes covers the decoder and the first buffer, which an answer keeps beside its text while that is sent.
 	idleBytes = 48<<10 + 2*minHeldBytes
 )
@@ -78,8 +81,10 @@ func newAnswer(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger, isRa
 	}
 }
 
-// bytes returns the memory that a holds, but for sorting.
-func (a *answer) bytes() int64 { return int64(2*a.held + pieceTextBytes) }
+// bytes returns the memory that a holds in a cluster of so many shards, but for sorting.
+func (a *answer) bytes(shards int) int64 {
+	return int64(2*a.held + pieceTextBytes + notesBytes + shards*shardNameBytes)
+}
 
 func (a *answer) close() {
 	a.sorting.Release()
@@ -246,7 +251,8 @@ func (a *answer) finish(ctx context.Context, status int, o outcome) {
 		body = a.out.Encode(a.text)
 		a.keep(body)
 	}
-	sendRest(ctx, a.out, cap(a.text)+cap(body.Bytes)+idleBytes, func() {
+	keptNotes := 2 * len(ending) // the plan has each as a key, and as a value
+	sendRest(ctx, a.out, cap(a.text)+cap(body.Bytes)+keptNotes+idleBytes, func() {
 		if body.Bytes != nil {
 			a.out.Send(body)
 		} else {

@@ -61,12 +61,13 @@ func (s *server) evaluate(ctx context.Context, r *http.Request, form *params.For
 		return err
 	}
 	answer.ignored = form.Ignored()
-	req.Lookback = cmp.Or(req.Lookback, s.topology.Snapshot().Lookback.Milliseconds())
+	cluster := s.topology.Snapshot()
+	req.Lookback = cmp.Or(req.Lookback, cluster.Lookback.Milliseconds())
 	plan, err := form.Plan(&req)
 	if err != nil {
 		return err
 	}
-	who := query.Client{Address: r.RemoteAddr, Scope: scope, Purpose: "query", Overhead: answer.bytes(), Plan: plan, IsImpatient: true}
+	who := query.Client{Address: r.RemoteAddr, Scope: scope, Purpose: "query", Overhead: answer.bytes(cluster.Shards), Plan: plan, IsImpatient: true}
 	who.Overrides = &answer.overrides
 	isNow := !answer.isRange && form.Get("time") == ""
 	return s.withoutMissing(ctx, &answer.coverage, answer.out, req, func(req stream.Query) (err error) {
