@@ -54,6 +54,9 @@ Standing aside for only a minute has a cost. If a site's last machine outlasts i
 No rule can let that one go on. Say that site z is dark, the notaries in y die, and the replicas in x and y save more writes. Later x dies, z and the notaries return, and y's disk has gone back to the moment at which the notaries died. Nothing that runs then differs from a cluster in which y had stopped at that moment, and there the notaries must vouch for it.
 Every pair could dismiss its notaries as soon as it forms, while the map is still there. But a blackout that takes the sites one after another always passes through pairs, and notaries exist for just that case.
 
+**The first of those waits is worse if the faults come in the other order.** A replica's notaries die, it stands aside and is fenced, and within that minute another site fails. The map could have dismissed the notaries, and now cannot. The fenced replica cannot catch up, so reads stop too. An independent tester (a model) showed this on real processes, where an override ended it with no loss.
+It is open. Dismissing the notaries at once would bring back the wait after a site whose batteries run out one by one. Going on without the map is unsafe, as above.
+
 ## What a write costs
 
 Nine machines as addresses in three network namespaces, with round trips of 10, 30 and 40 ms, 12 shards and TLS, on six cores of a busy host. All nodes share one virtual disk, whose sync takes 0.8 ms when it is idle. A lone write has 100 series, and so touches every shard. The load is 100,000 live samples a second. Each figure is the median of one run, in ms, and the runs took turns.

@@ -204,6 +204,24 @@ func TestWritesGoOnWithNeitherNotariesNorTheMap(t *testing.T) {
 	})
 }
 
+// The replica in y is fenced while it stands aside. Once site z is gone too, the map can no longer dismiss its notaries.
+func TestReadsGoOnIfASiteFailsWhileAReplicaStandsAside(t *testing.T) {
+	long.Only(t)
+	knownbug.Expect(t, "never read", func(t *testing.T) {
+		inRegion(t, options{}, 1, func(r *region) {
+			replica := r.replicaIn("y")
+			r.crash(r.neighboursOf(replica)...)
+			time.Sleep(10 * time.Second)
+			r.powerOff("z")
+			time.Sleep(10 * time.Second)
+			r.awaitEvery(time.Second, "read", func() bool {
+				ours, theirs := r.status(replica), r.status(r.replicaIn("x"))
+				return ours.Ready && ours.Voting && theirs.Ready && r.read(replica, 0) != nil
+			})
+		})
+	})
+}
+
 // A process takes its epoch from the map, before its notaries accept any promise.
 func TestAReplicaWithNotariesRestartsWithoutTheMap(t *testing.T) {
 	long.Only(t)
