@@ -170,7 +170,7 @@ func (cfg Config) override(ctx context.Context, shard int, disks *census, mapFai
 		if s.need() == nothing {
 			return s.verdicts(nil)
 		}
-		if err := cfg.checkSplits(ctx, s); err != nil {
+		if err := cfg.checkSplits(ctx, s, disks); err != nil {
 			return refuse(fmt.Sprint("shard ", shard), err)
 		}
 		if failure == nil {

@@ -15,12 +15,12 @@ import (
 // has all that the parent had then, and the parent may make its cut again.
 
 // checkSplits fails if a reseed of a shard would drop samples which a parent still holds for a child.
-func (cfg Config) checkSplits(ctx context.Context, s *shardSurvey) error {
+func (cfg Config) checkSplits(ctx context.Context, s *shardSurvey, disks *census) error {
 	if cfg.KeepSplit {
 		return nil
 	}
 	t := cfg.Topology
-	if held, ok := s.heldSeries(); ok {
+	if held, ok := heldSeries(s.surveys[:]); ok {
 		for _, child := range t.Placement().ShardsOf(held) {
 			if child != s.shard && !cfg.survey(ctx, child).hasInheritance() {
 				return errHalfSplit(s.shard, child)
@@ -29,7 +29,7 @@ func (cfg Config) checkSplits(ctx context.Context, s *shardSurvey) error {
 	}
 	for parent := s.shard; parent >= t.FirstShards() && !s.hasInheritance(); {
 		parent = t.Parent(parent)
-		if held, ok := cfg.survey(ctx, parent).heldSeries(); ok && held.Contains(t.FirstResidue(s.shard)) {
+		if held, ok := cfg.findHeldSeries(ctx, parent, disks); ok && held.Contains(t.FirstResidue(s.shard)) {
 			return errHalfSplit(parent, s.shard)
 		}
 	}
@@ -43,9 +43,22 @@ func errHalfSplit(parent, child int) error {
 		"or give those samples up with --keep-split", parent, child)
 }
 
-// heldSeries returns the series that the shard has samples of, by the replica that has been through the most cuts.
-func (s *shardSurvey) heldSeries() (held series.Residue, ok bool) {
-	for _, v := range s.surveys {
+// findHeldSeries is heldSeries for a shard's replicas or, if they show no sample, for its disks on any node.
+// The layout may have the nodes to which the shard has moved since the copies were taken.
+func (cfg Config) findHeldSeries(ctx context.Context, shard int, disks *census) (held series.Residue, ok bool) {
+	if held, ok := heldSeries(cfg.survey(ctx, shard).surveys[:]); ok {
+		return held, true
+	}
+	var surveys []Survey
+	for _, h := range cfg.surveyEach(ctx, disks.holdersOf(shard)) {
+		surveys = append(surveys, h.Survey)
+	}
+	return heldSeries(surveys)
+}
+
+// heldSeries returns the series that a shard has samples of, by the disk that has been through the most cuts.
+func heldSeries(surveys []Survey) (held series.Residue, ok bool) {
+	for _, v := range surveys {
 		if v.Series.Modulus > held.Modulus {
 			held = v.Series
 		}

@@ -109,10 +109,10 @@ func (cfg Config) isUnseated(s *shardSurvey) bool {
 }
 
 // surveyAllDisks is survey for a shard that may be reseeded. Before anything is given up, it also asks the other nodes
-// that have a disk of the shard.
+// that have a disk of the shard. So it does if the layout's nodes have no seats, since the shard's disks are then elsewhere.
 func (cfg Config) surveyAllDisks(ctx context.Context, shard int, disks *census) *shardSurvey {
 	s := cfg.survey(ctx, shard)
-	if s.need() != giveUp {
+	if s.need() != giveUp && s.guests() < 2 {
 		return s
 	}
 	nodes := slices.DeleteFunc(disks.holdersOf(shard), func(n *topology.Node) bool {
@@ -123,6 +123,18 @@ func (cfg Config) surveyAllDisks(ctx context.Context, shard int, disks *census) 
 		return s
 	}
 	return cfg.survey(ctx, shard, strays...)
+}
+
+var errGuest = errors.New("another node has its seat")
+
+// guests returns how many of the surveyed nodes have answered that they have no seat.
+func (s *shardSurvey) guests() (count int) {
+	for _, err := range s.errs {
+		if errors.Is(err, errGuest) {
+			count++
+		}
+	}
+	return count
 }
 
 // A holder is a node that has a disk of a shard, and may have no seat in it. The node is in the seat that its disk is for.
@@ -180,7 +192,7 @@ func (cfg Config) followBestLog(ctx context.Context, s *shardSurvey, kept raft.F
 	}
 	for seat, node := range s.nodes { // a guest that the best log names has only missed its addition
 		if s.surveys[seat].IsGuest && best.Nodes[seat] != raft.NodeID(node.ID()) {
-			s.surveys[seat], s.errs[seat] = Survey{}, errors.New("another node has its seat")
+			s.surveys[seat], s.errs[seat] = Survey{}, errGuest
 		}
 	}
 	for _, other := range others {
