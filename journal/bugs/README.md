@@ -1,42 +1,83 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 35 are open in whole or in part, and 987 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 76 are open in whole or in part, and 1,034 are fixed or closed.
 
 ## Open
 
+- [A copy of a cluster loses its archived days](a-copy-loses-its-archived-days.md) (loss)
+- [A correction in the wrong zone overwrote its neighbours](a-correction-in-the-wrong-zone-overwrote-its-neighbours.md) (loss)
+- [A few sums replaced readings](a-few-sums-replaced-readings.md) (lost data)
+- [A later layout undid a return to copies](a-later-layout-undid-a-return-to-copies.md) (loss)
+- [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
 - [A map that forgets a fresh record](a-map-that-forgets-a-fresh-record.md) (loss)
+- [A stopped spare loses what its overridden disk needs](a-stopped-spare-loses-what-its-overridden-disk-needs.md) (loss)
+- [An edit erased a write that waited in the leader](an-edit-erased-a-write-that-waited-in-the-leader.md) (loss)
+- [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md) (loss)
+- [An override of damage drops confirmed writes of version 4](an-override-of-damage-drops-confirmed-writes-of-version-4.md) (loss)
+- [Notaries that were dismissed in their absence vouched for an old disk](dismissed-notaries-vouched-for-an-old-disk.md) (loss)
+- [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md) (wrong answer)
+- [A line without a time is saved twice if it is retried](a-line-without-a-time-is-saved-twice.md) (wrong answer)
+- [A meter without a sample in the range gets no warning](a-meter-without-a-sample-in-the-range-gets-no-warning.md) (wrong answer)
+- [A read of later times names no override](a-read-of-later-times-names-no-override.md) (wrong answer)
+- [An unconfirmed export stays with a cut-off site](an-unconfirmed-export-stays-with-a-cut-off-site.md) (wrong answer)
+- [An unconfirmed read prefers a given-up disk](an-unconfirmed-read-prefers-a-given-up-disk.md) (wrong answer)
+- [Both sides of an override answer until they meet](both-sides-of-an-override-answer-until-they-meet.md) (wrong answer)
+- [Empty cells passed for a long day's last hour](empty-cells-passed-for-a-long-day.md) (wrong answer)
+- [Former placers can form a quorum](former-placers-can-form-a-quorum.md) (wrong answer)
 - [Sums without a manifest pass for raw samples](sums-without-a-manifest-pass-for-raw-samples.md) (wrong answer)
-- [The offset of a range's end reaches across a change of the clocks](the-offset-of-an-end-reaches-across-a-change.md) (wrong answer)
+- [The planners' recipes lost energy, and counted moved meters twice](the-recipe-for-registers-lost-energy.md) (wrong answer)
 - [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
 - [A follower whose seals fail confirms more than a full disk lets it apply](a-follower-whose-seals-fail-confirms-too-much.md) (hang)
 - [A full disk keeps the segment of a deleted replacement](a-full-disk-keeps-a-deleted-replacement.md) (hang)
+- [A hung disk holds up an unconfirmed read](a-hung-disk-holds-up-an-unconfirmed-read.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
+- [A named edit can cut a ticketed one short](a-named-edit-cuts-a-ticketed-one-short.md) (outage)
 - [A new voter that the map never heard of](a-new-voter-that-the-map-never-heard-of.md) (hang)
+- [A pair cannot recover through the third site](a-pair-cannot-recover-through-the-third-site.md) (hang)
 - [A read error at a start can set sound logs aside](a-lasting-read-error-sets-sound-logs-aside.md) (hang)
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
 - [An override right after another can lose its seed](an-override-right-after-another-can-lose-its-seed.md) (hang)
+- [Behind a proxy, lists and eval have no heartbeats](behind-a-proxy-lists-and-eval-have-no-heartbeats.md) (hang)
 - [Failures that nobody has explained yet](failures-that-nobody-has-explained.md) (hang)
 - [nginx stays with a frozen root](nginx-stays-with-a-frozen-root.md) (hang)
+- [Notaries stopped shards that would have gone on without them](notaries-stopped-shards-that-would-have-gone-on.md) (outage)
 - [One stuck shard holds up a growth](one-stuck-shard-holds-up-a-growth.md) (hang)
-- [Stores that were set aside mend no peer](stores-that-were-set-aside-mend-no-peer.md) (hang)
 - [Two moves still stall](two-moves-still-stall.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [Waits that the design still has](waits-that-the-design-still-has.md) (hang)
 - [A cut-off root can still have the last word for plain clients](a-cut-off-root-can-still-have-the-last-word.md) (promise)
+- [A cut-off root fails its small queries](a-cut-off-root-fails-its-small-queries.md) (promise)
+- [A frozen leaf holds up its spare's verdict](a-frozen-leaf-holds-up-its-spares-verdict.md) (promise)
+- [A join is told to retry for ever](a-join-is-told-to-retry-for-ever.md) (promise)
 - [A large shard held writes for ten seconds](a-large-shard-held-writes-for-ten-seconds.md) (promise)
+- [A live series that lagged could not be deleted](a-live-series-that-lagged-could-not-be-deleted.md) (promise, in no release)
 - [A longer path passes for a queue](a-longer-path-passes-for-a-queue.md) (promise)
 - [A lost last block in two logs stops the shard](a-lost-last-block-in-two-logs-stops-the-shard.md) (promise)
+- [A lost machine cost a task one timeout for each of its replicas](a-lost-machine-costs-a-timeout-for-each-replica.md) (promise)
+- [A night tries every server of a cut-off site](a-night-tries-every-server-of-a-cut-off-site.md) (promise)
+- [A partial answer over some days drops a sound shard](a-partial-answer-over-some-days-drops-a-sound-shard.md) (promise)
+- [A partial eval stays with a cut-off root](a-partial-eval-stays-with-a-cut-off-root.md) (promise)
 - [A rebuilt map reports a loss in a whole shard](a-rebuilt-map-reports-a-loss-in-a-whole-shard.md) (promise)
+- [A removed machine blocks `machine add`](a-removed-machine-blocks-machine-add.md) (promise)
 - [A row of splits keeps senders behind](a-row-of-splits-keeps-senders-behind.md) (promise)
+- [A second missing shard gets no wait](a-second-missing-shard-gets-no-wait.md) (promise)
 - [A split on slow disks fails writes](a-split-on-slow-disks-fails-writes.md) (promise)
 - [A trickle of handovers slows all writes](a-trickle-of-handovers-slows-all-writes.md) (promise)
+- [An export can go inside a table](an-export-can-go-inside-a-table.md) (promise)
 - [An old disk can be kept for nothing](an-old-disk-can-be-kept-for-nothing.md) (promise)
+- [Beside a cut link, the wait for shards multiplies](beside-a-cut-link-the-wait-for-shards-multiplies.md) (promise)
 - [Cancellation and memory have remaining gaps](cancellation-and-memory-have-remaining-gaps.md) (promise)
+- [Exports with long queries locked small queries out](long-plans-locked-small-queries-out.md) (sound work refused)
+- [Gateways' writes wait for slow readers](gateways-writes-wait-for-slow-readers.md) (promise)
+- [nginx sends withdrawals to a frozen root](nginx-sends-withdrawals-to-a-frozen-root.md) (promise)
+- [One expired point has all reported as rejected](one-expired-point-has-all-reported-as-rejected.md) (promise)
 - [One late ping keeps a slow leader](one-late-ping-keeps-a-slow-leader.md) (promise)
+- [Probes of InfluxDB's clients need a token](probes-of-influx-clients-need-a-token.md) (promise)
 - [Short stalls and stray files remain](short-stalls-and-stray-files-remain.md) (promise)
 - [Small frames overfill a slow link](small-frames-overfill-a-slow-link.md) (promise)
 - [Some bulk work still delays writes](some-bulk-work-still-delays-writes.md) (promise)
+- [The empty filters of vmauth fail every request](the-empty-filters-of-vmauth-fail-every-request.md) (promise)
 - [The first crowd of small queries is slow](the-first-crowd-of-small-queries-is-slow.md) (promise)
 - [Too few spares leave a shard weaker](too-few-spares-leave-a-shard-weaker.md) (promise)
 
@@ -68,7 +109,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A copied folder ran on its original's disks once the original had moved](a-copy-passed-for-its-moved-original.md)
 - [A copied folder without `cluster.json` ran on its original's disks](a-copy-without-its-cluster-file-ran-on-the-originals-disks.md)
 - [A copied folder's root deleted the original's data](a-copys-root-reached-the-originals-nodes.md)
-- [A copy of a cluster loses its archived days](a-copy-loses-its-archived-days.md)
+- [A copy of a cluster reached its original's added nodes](a-copy-reached-its-originals-added-nodes.md)
 - [A copy of the disks took the original's backups](a-copy-of-the-disks-took-the-backups.md)
 - [A copy that got newer disks lost its archived days](a-refreshed-copy-lost-its-archived-days.md)
 - [A copy that takes its original's name runs on the original's disks](a-copy-that-takes-its-originals-name.md)
@@ -83,6 +124,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A disk that had forgotten its fork won when the whole shard started](a-disk-that-forgot-its-fork-won-at-a-start.md)
 - [A disk that was given up returned with a higher era, and undid all later writes](a-disk-that-was-given-up-returned-with-a-higher-era.md)
 - [A failed restore permitted a take-over, and a lost file barred it for good](the-wrong-restores-permitted-a-take-over.md)
+- [A failed restore replaced a later write](a-failed-restore-replaced-a-later-write.md)
 - [A few times of day were taken for series](a-few-times-of-day-were-taken-for-series.md)
 - [A first table was dropped as a title](a-first-table-was-dropped-as-a-title.md)
 - [A folder and its copy that started at once took each other's nodes for their own](two-starts-on-the-same-ports-took-each-others-nodes.md)
@@ -97,7 +139,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A later map undoes a return to copies](a-later-map-undoes-a-return-to-copies.md)
 - [A lone period missed its saved day](a-lone-period-missed-its-saved-day.md)
 - [A lone range was taken for an offset](a-lone-range-was-taken-for-an-offset.md)
-- [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md)
 - [A manifest that was cut twice at the same byte passed for whole](an-answer-that-was-cut-twice-passed-for-whole.md)
 - [A mend refused the last good copy, because it had missed a deletion](a-mend-refused-a-copy-that-had-missed-a-deletion.md)
 - [A new disk's vote outvotes the right retention](a-new-disks-vote-outvotes-the-right-retention.md)
@@ -105,6 +146,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A new manifest forgot its cluster](a-new-manifest-forgot-its-cluster.md)
 - [A part of a table is read unlike the whole](a-part-of-a-table-is-read-unlike-the-whole.md)
 - [A part replaced another of its job that the last release had written](a-part-replaced-one-of-the-last-release.md)
+- [A partial export replaced a whole one](a-partial-export-replaced-a-whole-one.md)
 - [A partial restore hid a gap from --keep](a-partial-restore-hid-a-gap-from-keep.md)
 - [A power cut made an override undo a sound mend](a-power-cut-made-an-override-undo-a-sound-mend.md)
 - [A printed correction relabelled the whole input](a-printed-correction-relabelled-the-whole-input.md)
@@ -112,12 +154,14 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A refill overwrote the last disk with lost writes](a-refill-overwrote-a-disk-with-lost-writes.md)
 - [A refilled store does not show an override that the logs had forgotten](a-refilled-store-does-not-show-a-forgotten-override.md)
 - [A refilled store named only its last era](a-refilled-store-named-only-its-last-era.md)
+- [A region's export erased the others on import](a-regions-export-erased-the-others-on-import.md)
 - [A regrown shard vouched for writes that it never had](a-regrown-shard-vouched-for-writes-it-never-had.md)
 - [A replayed attachment, or an old disk, pointed at removed files](a-replayed-attachment-pointed-at-removed-files.md)
 - [A replica said ready with damage that it had copied, and the last good copy was destroyed](a-replica-said-ready-with-copied-damage.md)
 - [A replica that caught up by the log undid an override of damage](a-refill-undid-an-override-of-damage.md)
 - [A replica that missed the taking back of a step kept its old hold](a-replica-missed-that-a-step-was-taken-back.md)
 - [A restart makes a replica forget its damage, and say that it is ready](a-restart-made-a-replica-forget-its-damage.md)
+- [A restore behind a proxy relabelled other regions](a-restore-behind-a-proxy-relabelled-other-regions.md)
 - [A restore took the loss from a way back of an upgrade for a deletion](a-second-upgrade-hid-a-rollback.md)
 - [A restore took the loss on rolled-back or replaced disks for a deletion](rolled-back-disks-passed-for-a-deletion.md)
 - [A root behind a firewall was taken for dead, and its deletion erased a later write](a-refused-connection-passed-for-a-dead-root.md)
@@ -126,6 +170,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A root that thawed could carry out a deletion whose client had already hung up](a-thawed-root-outruns-the-hang-up.md)
 - [A run that gave way hid the latest backup](a-run-that-gave-way-hid-the-latest-backup.md)
 - [A running copy on several machines lost its archived days](a-copy-on-several-machines-lost-its-days.md)
+- [A second override of damage dropped what the peers held](a-second-override-of-damage-dropped-what-the-peers-held.md)
 - [A second override set aside the store that it was adopting](a-second-override-set-a-mended-store-aside.md)
 - [A shard deleted half of its series on hearsay](a-shard-cut-itself-on-hearsay.md)
 - [A small loss between backups of earlier releases passes for a deletion](a-small-loss-between-old-backups.md)
@@ -137,6 +182,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A store without its log is refilled unseen](a-store-without-its-log-is-refilled-unseen.md)
 - [A store without its log overwrote two sound disks](a-store-without-its-log-overwrote-two-sound-disks.md)
 - [A table took a night from after a loss](a-table-took-a-night-from-after-a-loss.md)
+- [A ticket forgot `extra_label`](a-ticket-forgot-extra-label.md)
 - [A time zone hid the rest of a title](a-time-zone-hid-the-rest-of-a-title.md)
 - [A withdrawal never reached a root that was added later](a-withdrawal-missed-an-added-root.md)
 - [A wrong retention on two replicas was final at once, if it was wrong by two days or less](a-small-step-of-retention-is-final-at-once.md)
@@ -149,6 +195,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [After an override, the late copy of a deletion erased later writes](a-late-deletion-passed-after-an-override.md)
 - [An admin ticket outlives the state that it names](an-admin-ticket-outlives-its-state.md)
 - [An adopted store entered its eras again, so an old copy passed for a later one](an-adopted-store-entered-its-eras-again.md)
+- [An edit that had failed erased a later write](an-edit-that-failed-erased-a-later-write.md)
 - [An edit's ticket is judged at the wrong time](a-ticket-is-judged-at-the-wrong-time.md)
 - [An empty answer passed for success, and an export exited with 0 without a file](an-empty-200-passed-for-success.md)
 - [An ended history released an override's replicas](an-ended-history-released-an-overrides-replicas.md)
@@ -161,10 +208,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An older catalog forgot which copy of a cluster had taken over](an-older-catalog-forgot-which-copy-had-taken-over.md)
 - [An older log vouches for a store without a manifest](an-older-log-vouches-for-a-store-without-a-manifest.md)
 - [An older run overwrote its successor's parts of one file in a bucket](an-older-run-overwrote-its-successors-parts.md)
+- [An override dropped half of the copies after a growth](the-manuals-override-dropped-half-of-the-copies.md)
 - [An override forgot withdrawals, so a withdrawn deletion erased later writes](an-override-forgot-withdrawals.md)
 - [An override gave up a replica that was ready](an-override-gave-up-a-replica-that-answered.md)
 - [An override gave up a running replica whose certificate had expired](an-override-gave-up-a-replica-whose-certificate-had-expired.md)
-- [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md)
+- [An override of damage dropped all series after a lost block of keys](an-override-of-damage-dropped-the-series-after-lost-keys.md)
 - [An override of damage dropped samples that a peer could read](an-override-dropped-what-a-peer-could-read.md)
 - [An override of damage dropped sound samples](an-override-of-damage-drops-sound-samples.md)
 - [An override of damage passed over a replica that was behind](an-override-of-damage-passed-over-a-replica-that-was-behind.md)
@@ -213,7 +261,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Text that was constant in the first 2 MB stayed a label, whatever followed](a-guessed-label-was-never-checked-again.md)
 - [The archive was known by its spelling](the-archive-was-known-by-its-spelling.md)
 - [The commands printed for a title did harm](the-commands-printed-for-a-title-did-harm.md)
-- [The manual's override dropped half of the copies after a growth](the-manuals-override-dropped-half-of-the-copies.md)
 - [The manual's Telegraf processor could drop text before it became a number](the-manuals-telegraf-processor-ran-too-early.md)
 - [The manual's way back from a failed upgrade deleted all three old stores](going-back-deletes-the-old-stores.md)
 - [The manual's way to undo a mistake failed if a backup was under way](a-backup-that-ran-across-a-mistake.md)
@@ -249,6 +296,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [`--repeated-hour first` could put readings into the last](repeated-hour-first-meant-last.md)
 - [`aggregate=sum` was ignored, and the export was `complete`](a-misspelt-parameter-was-ignored.md)
 - [`CORRECTED_DATE` was taken for the time of a reading](the-time-of-a-correction-was-taken-for-the-readings.md)
+- [`kw` and `kvar` merged under one name](kw-and-kvar-merged-under-one-name.md)
 - [`last_over_time` kept a unit that Prometheus drops a second time](last-over-time-keeps-a-unit-that-came-back.md)
 - [`sluice up` kept a link's name for the disks, and then ran on others](up-kept-a-links-name-for-the-disks.md)
 - [`up` removed `..` by text, and made a second cluster](up-removes-dot-dot-by-text.md)
@@ -257,6 +305,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A backup that was unpacked, or packed by zstd, no longer counted as one](an-unpacked-backup-lost-its-manifest.md)
 - [A broken ndjson response never named its missing shard](a-broken-ndjson-response-named-no-gap.md)
 - [A bucket took an export inside another](a-bucket-takes-an-export-inside-another.md)
+- [A byte order mark hid a line, and one byte of text lost another](a-byte-order-mark-hid-a-line.md)
 - [A client's clock orders the backups of earlier releases](clocks-order-old-backups.md)
 - [A client's clock undid a correction and a deletion](a-clients-clock-ordered-backups.md)
 - [A column `battery` with `ok` and `low` cut a device's series up](a-batterys-state-cut-its-series-up.md)
@@ -281,6 +330,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A dead shard hid the cutoff from a partial export, which then counted expired samples](a-gap-hid-the-cutoff-from-a-partial-export.md)
 - [A deletion on a full disk, and then an override, brought a replaced value back](an-override-uncovered-a-replaced-value-after-a-full-disk.md)
 - [A deletion that one shard refused hid that the others had carried it out](a-refused-deletion-hid-that-others-had-saved-it.md)
+- [A draft had guesses without a mark](a-draft-had-guesses-without-a-mark.md)
 - [A dry run of two backups counted their series twice](a-dry-run-counted-series-twice.md)
 - [A filter on `night` found no rows in pyiceberg](a-filter-on-night-found-no-rows.md)
 - [A floor of a higher term stopped no shard](a-floor-of-a-higher-term-stopped-no-shard.md)
@@ -291,7 +341,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A gap from before a growth was fetched only in part](an-old-gap-was-fetched-in-part.md)
 - [A gap in each day hid that the days ran past midnight](a-gap-hid-that-a-day-ran-past-midnight.md)
 - [A given-up layout came back](a-given-up-layout-came-back.md)
-- [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md)
 - [A growth ended a root's refusal](a-growth-ended-a-roots-refusal.md)
 - [A header could say whose a table is, and import left that out](a-header-can-say-whose-a-table-is.md)
 - [A join missed duplicates that nothing matched](a-join-missed-duplicates-that-nothing-matched.md)
@@ -303,6 +352,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A late attachment undid a deletion](a-late-attachment-undid-a-deletion.md)
 - [A limit on new series dropped sound samples](one-new-series-counted-many-times.md)
 - [A list showed a value whose samples were deleted](a-list-showed-a-value-whose-samples-were-deleted.md)
+- [A marker for absent readings ignored the decimal mark](an-absent-marker-ignored-the-decimal-mark.md)
 - [A mean so far counted time that had not come](a-mean-so-far-counted-the-future.md)
 - [A mend from a peer that was ahead, and then an override, brings a replaced value back](an-override-uncovered-a-replaced-value-after-a-mend.md)
 - [A meter's date of installation was taken for the time of its reading](a-meters-installation-was-taken-for-the-time.md)
@@ -323,6 +373,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A process that had been replaced went on answering reads](a-replaced-process-answered-reads.md)
 - [A published night stayed wrong after late readings and corrections](a-published-night-stays-stale.md)
 - [A query with `range()` failed when its export was divided](a-survey-changed-a-querys-range.md)
+- [A range that slid within its day lost its warning](a-range-that-slid-within-its-day-lost-its-warning.md)
 - [A reader on a disk mixed two exports of one night](a-reader-on-a-disk-mixed-two-exports.md)
 - [A refill or a mend that ended after an override made a store skip new entries](a-refill-that-ended-after-an-override-skipped-new-entries.md)
 - [A refresh and a table overlooked three changed flags](changed-flags-were-overlooked.md)
@@ -331,6 +382,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A region's export passed for the whole](a-regions-export-passed-for-the-whole.md)
 - [A register's code was taken for a range of times](a-registers-code-was-taken-for-a-range.md)
 - [A renamed label column became readings](a-renamed-label-column-became-readings.md)
+- [A repeated row passed for the clocks' step back](a-repeated-row-passed-for-the-clocks-step-back.md)
 - [A repeated write outlasts an override of damage on one replica](a-repeated-write-outlasts-an-override-of-damage-on-one-replica.md)
 - [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md)
 - [A replica copied an adopted store while the shard went on without it](a-store-was-adopted-beside-an-older-release.md)
@@ -339,6 +391,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A restore that attached a damaged file exited with 0](an-attaching-restore-missed-damage.md)
 - [A restore undoes a correction that an override has lost, although a backup holds it](a-restore-undid-a-correction-that-an-override-had-lost.md)
 - [A resumed export exited with 0 after an override](a-resumed-export-hid-an-override.md)
+- [A resumed export kept stale work, and said that it was complete](a-resumed-export-kept-stale-work.md)
 - [A resumed export lacked the readings that had come between its runs](a-resumed-export-lacked-late-readings.md)
 - [A resumed join and a partial result missed duplicates](parts-and-partial-results-missed-duplicates.md)
 - [A retried write got 400 for a sample that had been saved](a-retried-write-was-refused-for-its-replacement.md)
@@ -353,9 +406,12 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md)
 - [A second column for the repeated hour was dropped](a-second-column-for-the-repeated-hour-was-dropped.md)
 - [A second settlement counted twice](a-second-settlement-counted-twice.md)
+- [A second table's header was skipped](a-second-tables-header-was-skipped.md)
 - [A series that was written between two readings of a subquery kept its unit](a-series-written-between-two-readings-kept-its-unit.md)
+- [A server confirmed writes that it could not record](a-server-confirmed-writes-that-it-could-not-record.md)
 - [A shard that died before the last check left a partial export complete](a-shard-missed-the-last-check-of-a-partial-export.md)
 - [A shard that missed the search for duplicates, but answered the read, made a wrong answer complete](a-shard-missed-the-search-and-answered-the-read.md)
+- [A shared answer repeated its remarks](a-shared-answer-repeated-its-remarks.md)
 - [A slow job took a table's night back to an older export](a-slow-job-took-a-tables-night-back.md)
 - [A sorted sheet swapped the repeated hour](a-sorted-sheet-swapped-the-repeated-hour.md)
 - [A status column cut each meter in two, and doubled a feeder's peak](a-status-column-doubled-the-peak.md)
@@ -363,6 +419,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A store of another branch was mixed with the shard's log](a-store-of-another-branch-was-mixed-with-the-shards-log.md)
 - [A time after a dash, and a folder of a day, were dropped](a-time-after-a-dash-was-dropped.md)
 - [A time of day written in 1899 overruled the column of dates](a-placeholder-day-overruled-the-dates.md)
+- [A title's pattern took its shortest fit](a-titles-pattern-took-its-shortest-fit.md)
+- [A word passed readings off as totals](a-word-passed-readings-off-as-totals.md)
 - [A zone in the row of units was dropped](a-zone-in-the-row-of-units-was-dropped.md)
 - [A zone with a reversed sign was read as an offset](a-zone-with-a-reversed-sign-was-read-as-an-offset.md)
 - [After a move to more shards, a restore brought back what was deleted since](a-restore-after-a-move-brought-deletions-back.md)
@@ -370,7 +428,9 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [After an override, a merge can change a value that a mend did not see](a-merge-after-an-override-can-change-a-value-that-a-mend-did-not-see.md)
 - [After an override, deletions could get 204 and delete nothing](deletions-after-an-override-deleted-nothing.md)
 - [An emptied former placer vouched for old disks](an-emptied-former-placer-vouched-for-old-disks.md)
+- [An empty column of ids became a label](an-empty-column-of-ids-became-a-label.md)
 - [An estimate counted only the series of the last step](an-estimate-counted-only-the-last-step.md)
+- [An excerpt of a day's last hour passed for the whole day](an-edge-passed-for-its-whole-day.md)
 - [An export from a pipe was saved before its trailer was checked](a-bad-export-from-a-pipe-was-half-saved.md)
 - [An export of sums went in among the raw samples](an-export-of-sums-went-in-among-raw-samples.md)
 - [An id for each row made a series of each sample](a-row-id-made-a-series-of-each-sample.md)
@@ -395,21 +455,24 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Asked again, a query with `step()` gave 0 for its newest point](a-remembered-range-gave-step-as-zero.md)
 - [Backups of earlier releases brought deleted samples back](old-backups-brought-deletions-back.md)
 - [Bare names and years in titles merged in one run](bare-names-and-years-in-titles-merge.md)
+- [Behind a proxy, import compared other series than it wrote](behind-a-proxy-import-compared-other-series.md)
 - [Behind a root of the last release, one shard's cutoff cut a backup again](an-old-root-let-one-cutoff-cut-a-backup.md)
-- [Both sides of an override answer until they meet](both-sides-of-an-override-answer-until-they-meet.md)
+- [Behind nginx, a partial answer passed for whole](behind-nginx-a-partial-answer-passed-for-whole.md)
 - [Columns of hours beside a local midnight became 24 series](hours-beside-a-local-midnight-became-series.md)
 - [Columns of hours that began at 7 stayed on one date](hours-that-began-at-7-stayed-on-one-date.md)
 - [Columns of periods were timed by their position](periods-were-timed-by-position.md)
+- [Columns of ranges were an hour off in autumn](columns-of-ranges-were-an-hour-off-in-autumn.md)
 - [Columns of times that were not in rising order put readings a day late](columns-out-of-order-moved-a-day.md)
 - [Corrections made a label of a status](corrections-made-a-label-of-a-status.md)
 - [Depths were taken for times of day, and some hours were not](numbered-columns-were-misjudged.md)
+- [Different meters, hosts and retention policies merged into one series](different-senders-merged-into-one-series.md)
 - [Edits of other series let an odd replica's value pass](edits-let-an-odd-value-pass.md)
+- [Ends of intervals lost a reading in autumn](ends-of-intervals-lost-a-reading-in-autumn.md)
 - [Exports inside an imported folder were neither verified nor put in order](a-folders-exports-were-not-verified.md)
 - [Exports named no gap after an override](exports-name-no-gap-after-an-override.md)
 - [fastparquet read wrong times from an export, in silence](fastparquet-misread-sparse-times.md)
 - [Files that were named one by one lost their folder's label](named-files-lost-their-folders-label.md)
 - [Five kinds of correction counted twice](five-kinds-of-correction-counted-twice.md)
-- [Former placers can form a quorum](former-placers-can-form-a-quorum.md)
 - [Four spellings of a table were misread](four-spellings-of-a-table-were-misread.md)
 - [Four ways of writing a zone shifted the times](written-zones-were-misread.md)
 - [Hourly meters and resumed series lacked the warning about the look-back](hourly-and-resumed-series-lacked-the-warning.md)
@@ -450,7 +513,9 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Retired founders served from disks of version 4](retired-founders-served-from-disks-of-version-4.md)
 - [Retired placers began a second map beside the true one](retired-placers-began-a-second-map.md)
 - [Retired placers kept their old copies of the map](retired-placers-kept-their-old-copies.md)
+- [Rounded ids merged their meters](rounded-ids-merged-their-meters.md)
 - [Rows that ran past midnight under one date landed a day early](rows-past-midnight-landed-a-day-early.md)
+- [Rows under a merged date were skipped](rows-under-a-merged-date-were-skipped.md)
 - [Series that came to have the same labels counted twice](series-with-the-same-labels-counted-twice.md)
 - [Sheets lost rows, labels and digits](sheets-lost-rows-labels-and-digits.md)
 - [Some columns get a wrong role unasked](some-columns-get-a-wrong-role-unasked.md)
@@ -464,13 +529,17 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The Go client exported nothing for a Query without a range](a-go-query-without-a-range-exported-nothing.md)
 - [The Go client stopped a write at its first refused sample](the-go-client-stopped-at-a-refused-sample.md)
 - [The Go client's days began at 00:43 if a query had no start](the-go-clients-days-began-at-odd-times.md)
+- [The last hour of a gas day landed a day early](the-last-hour-of-a-gas-day-landed-a-day-early.md)
 - [The last release could add a day to a table of months](a-day-went-into-a-table-of-months.md)
 - [The manual's exports shared a folder](the-manuals-exports-shared-a-folder.md)
 - [The manual's query for a pair of senders overstated energy](the-query-for-a-pair-overstated-energy.md)
 - [The manual's query for energy gave 0.75 kWh for an hour of 1 kW](the-manuals-energy-was-too-low.md)
 - [The nightly export went on from a run that began before the day had ended](yesterday-resumed-a-run-of-today.md)
+- [The nineties landed in 2099](the-nineties-landed-in-2099.md)
 - [The numbers of panels that report in turn became readings](numbers-of-panels-became-readings.md)
+- [The offset of a range's end reached across a change of the clocks](the-offset-of-an-end-reaches-across-a-change.md)
 - [The planners' SQL gave peaks that were too low on the nightly job's files](the-manuals-recipes-gave-low-peaks.md)
+- [The recipe for joins dropped meters that had never moved](the-recipe-for-joins-dropped-old-meters.md)
 - [The status counted free space in the wrong unit](free-space-was-counted-in-the-wrong-blocks.md)
 - [The warning that sums are too low for want of look-back was lost](the-warning-about-the-look-back-was-lost.md)
 - [The wrong columns gave the time](the-wrong-columns-gave-the-time.md)
@@ -478,6 +547,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Times on a placeholder day were missed in some files, and taken in others](placeholder-days-were-missed-and-misjudged.md)
 - [Times under `Time (EST)`, or beside a numeric `timezone`, were read as UTC](a-named-zone-was-read-as-utc.md)
 - [Times under a zone that import did not list were read as UTC](unlisted-zones-were-read-as-utc.md)
+- [Titles in another encoding merged their series](titles-in-another-encoding-merged-their-series.md)
 - [Two backups in no known order brought deleted samples back](two-unordered-backups-vouched-for-each-other.md)
 - [Two histories of a shard used the same terms, and passed for each other](forked-logs-passed-for-each-other.md)
 - [Two mends and a merge undid a replacement](two-mends-and-a-merge-undid-a-replacement.md)
@@ -520,6 +590,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Dirty pages got a small storage node killed](dirty-pages-got-a-small-storage-node-killed.md)
 - [Every growth crashed its heirs](every-growth-crashed-its-heirs.md)
 - [Long text in a plan killed the root](long-text-in-a-plan-killed-the-root.md)
+- [Long warnings got a root killed](long-warnings-got-a-root-killed.md)
 - [Machine add took any text](machine-add-took-any-text.md)
 - [One task with the read token killed any query server](one-task-killed-a-query-server.md)
 - [Remote read parsed its patterns with nothing reserved](remote-read-parsed-without-memory.md)
@@ -530,6 +601,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Some inputs of a node had no limit](some-inputs-had-no-limit.md)
 - [Sorting a long range took unreserved memory, and could not be cancelled](sorting-a-long-range-killed-servers.md)
 - [The upgrade from format 1 was killed after a budget had been lowered](the-first-formats-upgrade-was-killed-after-a-budget-was-lowered.md)
+- [Viewers got a root killed at its cap](viewers-got-a-root-killed.md)
 
 ### Hangs and stalls
 
@@ -596,6 +668,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A power cut at the step to version 5 lost two logs](a-power-cut-at-the-step-to-version-5-lost-two-logs.md)
 - [A query never ended if only another root reached one of its shards](a-query-waited-for-ever-for-another-roots-shard.md)
 - [A query that was in its own way was told to retry, for 30 minutes](a-query-in-its-own-way-is-told-to-retry.md)
+- [A query timed out behind its twin](a-query-timed-out-behind-its-twin.md)
 - [A rebuilt map refused every growth](a-rebuilt-map-refused-every-growth.md)
 - [A rebuilt site kept placers on its dead machines](a-rebuilt-site-kept-dead-placers.md)
 - [A refill that could not fit went on until the disk was full](a-copy-that-could-not-fit-filled-the-disk.md)
@@ -613,9 +686,12 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A retired follower never caught up as a learner](a-retired-follower-never-caught-up.md)
 - [A seal could take the space that was kept for deletions](a-seal-could-take-the-space-that-was-kept-for-deletions.md)
 - [A sender that repeated lost samples failed the other senders' writes](a-refused-repeat-failed-other-senders.md)
+- [A shard stayed down after a return to copies, beside a server that kept running](a-shard-stayed-down-beside-a-server-that-kept-running.md)
 - [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
+- [A shard that a job does not read stopped it](a-shard-that-a-job-does-not-read-stopped-it.md)
 - [A shard that was down failed exports that did not read it](a-down-shard-failed-exports-that-did-not-read-it.md)
 - [A site that has just returned stands in slowly](a-site-that-has-just-returned-stands-in-slowly.md)
+- [A slow leader's call put off a stand-in](a-slow-leaders-call-put-off-a-stand-in.md)
 - [A slow log set its node's pace](a-slow-log-set-its-nodes-pace.md)
 - [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
 - [A spare on a full disk exited when it was given a seat](a-spare-on-a-full-disk-exited.md)
@@ -656,10 +732,12 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md)
 - [Disks that filled under full memtables stopped reads](disks-that-filled-under-full-memtables-stopped-reads.md)
 - [Edits with tickets fail each other halfway](ticketed-edits-fail-each-other.md)
+- [Forty sums at once got no answer](forty-sums-at-once-got-no-answer.md)
 - [Frozen shards were waited for one after another](frozen-shards-were-waited-for-in-turn.md)
 - [Full Btrfs disks stopped reads](full-btrfs-disks-stopped-reads.md)
 - [Giving up many chunks is slow, and the status meanwhile says that the mend has failed](giving-up-many-chunks-is-slow.md)
 - [Healing judges a node by its answers alone](healing-judges-a-node-by-its-answers-alone.md)
+- [Import refused four ordinary forms](import-refused-four-ordinary-forms.md)
 - [Import's comparison gave up too soon](the-comparison-gave-up-too-soon.md)
 - [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md)
 - [Keys that are lost on all three replicas cannot be given up](keys-that-are-lost-everywhere-cannot-be-given-up.md)
@@ -668,6 +746,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [No day left a full disk for the archive](no-day-left-a-full-disk-for-the-archive.md)
 - [No override freed a shard whose stores were lost](no-override-freed-a-shard-without-stores.md)
 - [No override gives up damage beside an old disk that needs a refill](no-override-gives-up-damage-beside-an-old-disk.md)
+- [Notaries were void, and nothing said so](notaries-were-void-in-silence.md)
 - [Nothing was mended, though each sample was sound on some replica](a-damaged-chunk-hid-the-sound-one-before-it.md)
 - [On a full disk, a deletion and a mend waited for each other](a-purge-and-a-mend-waited-for-each-other.md)
 - [One broken link stopped a move](one-broken-link-stopped-a-move.md)
@@ -689,6 +768,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Short pauses of a root failed or starved jobs](short-pauses-failed-or-starved-jobs.md)
 - [Silent spares stopped a cold start](silent-spares-stopped-a-cold-start.md)
 - [Spares copy damage that a replaced replica could mend](spares-copy-damage-that-a-replaced-replica-could-mend.md)
+- [Stores that were set aside mend no peer](stores-that-were-set-aside-mend-no-peer.md)
 - [Sustained edits kept splits, merges and the dropping of series from running](sustained-edits-starved-other-jobs.md)
 - [Tasks kept going through a root that was cut off](tasks-kept-going-through-a-cut-off-root.md)
 - [The checks of nights crowded each other out](the-checks-of-nights-crowded-each-other-out.md)
@@ -700,6 +780,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The map listed a voter that could not vote](the-map-listed-a-voter-that-could-not-vote.md)
 - [The ranges of one export starved each other, without end](ranges-of-one-export-starve-each-other.md)
 - [The right to read broke a restore](the-right-to-read-broke-a-restore.md)
+- [The runbook for halted replicas left the shard down](the-runbook-for-halted-replicas-left-the-shard-down.md)
 - [The step to version 5 is unsafe](the-step-to-version-5-is-unsafe.md)
 - [Three regressions in choosing spares](three-regressions-in-choosing-spares.md)
 - [Two calls of the client waited too long](two-calls-of-the-client-wait-too-long.md)
@@ -716,6 +797,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 ### Security
 
 - [`export_to` took a host with a dotted İ for a listed one](export-to-took-another-host-for-a-listed-one.md)
+- [A gap named another team's series](a-gap-named-another-teams-series.md)
 - [A part's signature could reach a worker's log](a-signature-reached-a-workers-log.md)
 - [A proxy on a Unix socket passed for the operator](a-proxy-on-a-unix-socket-passed-for-the-operator.md)
 - [A proxy's extra_label was ignored](a-proxys-extra-label-was-ignored.md)
@@ -728,6 +810,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Behind a proxy on its machine, a node without credentials let anyone delete](a-local-proxy-opened-the-admin-routes.md)
 - [Clients could take more than their share](clients-can-take-or-see-more-than-their-share.md)
 - [Links without TLS trust whoever has the port](links-without-tls-trust-the-port.md)
+- [Readiness named series to anybody](readiness-named-series-to-anybody.md)
 - [Revoked credentials could still work](revoked-credentials-can-still-work.md)
 - [Silent connections shut out writes and health checks](silent-connections-shut-others-out.md)
 - [Strangers could pass for the operator or a node](strangers-can-pass-for-the-operator-or-a-node.md)
@@ -791,9 +874,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A lossy link pauses writes](a-lossy-link-pauses-writes.md)
 - [A lost block at an election stopped the shard](a-lost-block-at-an-election-stopped-the-shard.md)
 - [A lost link added over a second to an export](a-lost-link-adds-over-a-second-to-an-export.md)
-- [A lost machine cost a task one timeout for each of its replicas](a-lost-machine-costs-a-timeout-for-each-replica.md)
+- [A mean so far could not replace yesterday's](a-mean-so-far-could-not-replace-yesterdays.md)
 - [A misspelt `--credentials` stayed for every later start](misspelt-credentials-stayed-for-later-starts.md)
-- [A named edit can cut a ticketed one short](a-named-edit-cuts-a-ticketed-one-short.md)
 - [A new operator made an older leaf panic](a-new-operator-made-an-older-leaf-panic.md)
 - [A night that the object store had refused raised no alert](a-stores-failure-raised-no-alert.md)
 - [A parked list of labels did its work again for each frame](a-parked-list-of-labels-began-again.md)
@@ -807,6 +889,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A probe that timed out counted as missing no shard](a-slow-probe-counted-as-missing-no-shard.md)
 - [A query from the beginning could not be divided or estimated](a-query-from-the-beginning-could-not-be-divided.md)
 - [A quiet export printed an unasked answer](a-quiet-export-printed-an-unasked-answer.md)
+- [A read-only state folder stopped clients behind proxies](a-read-only-state-folder-stopped-clients-behind-proxies.md)
 - [A reader far below the least rate was never dropped](a-trickling-reader-is-never-dropped.md)
 - [A record from an undone upgrade stopped the next one](a-record-of-an-undone-upgrade-stopped-the-next.md)
 - [A refill copied the store twice](a-refill-copied-the-store-twice.md)
@@ -858,6 +941,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A thawed root overrides a whole shard](a-thawed-root-overrides-a-whole-shard.md)
 - [A ticket comes before the refusals that only a leader makes](a-ticket-comes-before-a-leaders-refusal.md)
 - [A time of day like 001500 could not be imported](six-digits-were-no-time-of-day.md)
+- [A token of four selectors could not import](a-token-of-four-selectors-could-not-import.md)
 - [A trailer's gaps were not on the ledger](a-trailers-gaps-were-not-on-the-ledger.md)
 - [A voter emptied its disk on an old release](a-voter-emptied-its-disk-on-an-old-release.md)
 - [A whole object was refused as the answer to a range that covers it](a-whole-object-for-a-whole-range-was-refused.md)
@@ -872,6 +956,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [After one failed call, a follower with slow syncs got small calls for good](a-slow-follower-got-small-calls-for-good.md)
 - [After one missing shard, a partial export gave up a sound one in a rolling restart](a-partial-export-gave-up-a-sound-shard.md)
 - [An `up` that still waited stopped the nodes of the next](a-waiting-up-stopped-the-next-ones-nodes.md)
+- [An added node could not change its address](an-added-node-could-not-change-its-address.md)
 - [An added root hid a shared rack, or invented one](an-added-root-renumbered-the-racks.md)
 - [An election that began late failed the writes that had waited for it](a-late-election-failed-writes.md)
 - [An emptied replica said ready for a moment](an-emptied-replica-said-ready-for-a-moment.md)
@@ -886,6 +971,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export was refused for another name of the same time zone](another-name-of-a-zone-was-refused.md)
 - [An export yielded although nothing else ran](an-export-yields-to-nothing.md)
 - [An idle store made no excerpt of a forecast](an-idle-store-made-no-excerpt-of-a-forecast.md)
+- [An import's tickets expired on a slow link](an-imports-tickets-expired-on-a-slow-link.md)
 - [An override exited with 0 beside a shard that it had refused](an-override-succeeded-beside-a-refused-shard.md)
 - [An override gives up beside the map that it has rebuilt](an-override-gives-up-beside-its-rebuilt-map.md)
 - [An override of damage raised a false SluiceReplicasDiffer](an-override-of-damage-raised-a-false-difference.md)
@@ -919,6 +1005,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Import asked of Unix times whether 00:00 meant the day's end](unix-times-were-asked-for-the-days-end.md)
 - [Import lost the first reason of a refusal](import-lost-the-first-reason-of-a-refusal.md)
 - [Import made 24 requests for each object, and ignored --retry-for in buckets](import-asked-24-times-for-each-object.md)
+- [Import refused ordinary pieces and corrections](import-refused-ordinary-pieces-and-corrections.md)
 - [Import stops at some sound tables](import-stops-at-some-sound-tables.md)
 - [Import's guesses about hours and periods stopped sound tables](guesses-about-periods-stopped-sound-tables.md)
 - [In the alerts, one cluster hid another's lost quorum](one-cluster-hid-anothers-lost-quorum.md)
@@ -955,6 +1042,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Replicas gave one edit different names, so each failover failed the writes in flight](replicas-gave-one-edit-different-names.md)
 - [Runs that failed kept an export's saved work from ever growing too old](failed-runs-kept-old-work-young.md)
 - [Scattered differences cost a round trip each](scattered-differences-cost-a-round-trip-each.md)
+- [Scattered hours were taken for steps](scattered-hours-were-taken-for-steps.md)
 - [Senders were blamed for the server's delay](senders-were-blamed-for-the-servers-delay.md)
 - [Shards wait 16 s if a site returns just after another has died](a-round-from-before-a-sites-return-holds-up-the-map.md)
 - [Six messages misled their readers](six-messages-misled.md)
