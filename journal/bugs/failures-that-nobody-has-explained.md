@@ -6,16 +6,37 @@
 
 ## Still unexplained
 
-Each was seen once, on real processes.
+Each was seen once or twice, on real processes.
 
 - One of 13 rolling restarts gave 503s, on a machine at a load of 440. So did `TestRollingRestartOfStorageFailsNoWrite` once at about 300: ten writes had taken 13 s, and a running leader lost its term, which left a write's outcome unknown beside a deletion. One benchmark of backups hung. One replica's excerpts were still due after 90 s.
 - In one run of the end-to-end tests at a load of 350, a storage node ended with no line in its log (`TestAnAnswerThatIsUnderWayAtMidnightEndsAsItBegan`), and a cancelled export sent one finished file again (`TestAnOperatorSeesTheJobAndCancelsIt`).
 - `TestPageInBrowser` once waited 30 s in vain for the page's refresh, under the race detector at a load of 270. We suspect a starved browser, but have not shown that. CI now runs it once, unchanged, and not a second time with the detector.
 - In another such run, an override of three empty disks exited with 1 (`TestAnAcknowledgedLossIsNoLongerNamed`). Nodes stood still for seconds. The reasons were on standard output, which the tests now print.
-- At a load of 140 to 250, `TestAKilledExportIsFreedBehindAnyRoot` found that one replica still held memory 4 s after an in-cluster export's client was killed and its root frozen. The worker had ended its task at once. It may be one of [the gaps behind frozen servers](cancellation-and-memory-have-remaining-gaps.md). 76 repeats passed. It then failed once in 74 more, at a load of 250 to 430. By the root's log, that was in the round of an export through the root, and the leaves were free. Load may have made that root seem to pause earlier, which leaves its repeated streams unwatched. The test now prints each node's bytes and streams, which would tell. An idle replica behind a frozen root showed 8 KB for a moment, six times in 48 s of polling three replicas, and never for two readings. The test takes a single reading once its limit has passed, so such a moment can fail it, but only if the nodes before it have used up the 4 s. By reading, a root that freezes in the middle of a call's message would also hold that call's memory until the link times out. Neither is shown to be the cause.
+- `TestAKilledExportIsFreedBehindAnyRoot` twice found that one replica still held memory 4 s after an export's client was killed and its root frozen. [A stalled disk gives that failure](#a-replica-that-held-memory-behind-a-frozen-root), but is not proven to be its cause.
 - At a load of 200, `sluice up` found a mid dead half a second after its start, with no line in its log (`TestUpAddsQueryServersToARunningCluster`). The kernel logged no kill for memory, and no code of the project signals a bare process id.
 
 **Cause.** Unknown. **Fix.** None yet. **Test.** None is expected to fail.
+
+## A replica that held memory behind a frozen root
+
+`TestAKilledExportIsFreedBehindAnyRoot` failed twice in about 150 runs, at loads of 140 to 430. The first export ran in the cluster, and its worker had ended the task at once. The second went through the root. Its leaves were free, and `storage-0-a`, the shard's leader, was not. Neither run printed the bytes or the streams, as the test now does.
+
+Our first guess was that load had made the root seem to pause, so that [its repeated streams were not watched](cancellation-and-memory-have-remaining-gaps.md). Such streams would hold the leaves, which the test reads first, unless the root had taken over a leaf's job. We tried that guess and another on a copy of the test, at a load of about 250. `strace` delayed each sync by 8 or 15 s.
+
+| Before the test's fault | Runs | Held after 4 s |
+|---|---|---|
+| The root pauses for 1.2 s, once or twice. In one run, no stream has delivered anything yet. | 4 | Nothing |
+| One leaf pauses, or both do so that the root reads the replicas itself, with and without a pause of the root. | 3 | Nothing |
+| A sync of `storage-0-a` has stalled for 3 s. One export goes through the root, and one runs in the cluster. | 2 | 34 KB on that replica, and no stream. The leaves and workers are free. |
+| The same stall, until a call has arrived, **with no export and no frozen root**. | 1 | The same |
+| That sync has stalled for only 1 s. | 2 | The same with an export, and nothing in the run without one |
+| The syncs of all six replicas have stalled for 1 s. | 3 | Nothing |
+
+So the test can fail while all of the export's memory is free. An idle replica syncs a probe every 10 s, on its event loop. If that stalls, its peers' calls wait for the loop, and each holds about 8 KB. The test reads the whole ledger, and cannot tell those calls from the export.
+
+Two facts of the second failure fit this. Its replicas had caught up 10 s before the leaves were due to be free, so their first probes were due too. And a moment earlier the leader had logged that a peer, on the same device, was much slower at syncing. One fact does not fit: in our runs that failed the followers elected another leader, and in that run they did not.
+
+Nothing was changed. If the next failure prints tens of KB and no stream, it is calls, and the test needs a gauge that leaves out the calls between replicas. An export's stream holds over 2 MB there.
 
 ## Two failures at a load of 550
 
