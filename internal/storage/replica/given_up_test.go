@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -92,14 +93,16 @@ func eachWayToLoseB(t *testing.T, o options, test func(s *shard, diskOfA *vfs.Me
 func TestAGivenUpReplicaVouchesForNoOldDisk(t *testing.T) {
 	long.Only(t)
 	for name, loseB := range waysToLoseB() {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, servesEndedHistory, func(t *testing.T) {
-				inShard(t, options{hasThreeMachines: true, writersRecord: true}, func(s *shard) {
-					s.startWithoutReaching(s.goOnWithoutB(loseB), s.allButAAndB()...)
-					s.requireNoAnswerWithoutY()
+		for seed := range uint64(2) {
+			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
+				knownbug.Expect(t, servesEndedHistory, func(t *testing.T) {
+					inShard(t, options{seed: seed, hasThreeMachines: true, writersRecord: true}, func(s *shard) {
+						s.startWithoutReaching(s.goOnWithoutB(loseB), s.allButAAndB()...)
+						s.requireNoAnswerWithoutY()
+					})
 				})
 			})
-		})
+		}
 	}
 }
 
