@@ -46,6 +46,10 @@ type testimony struct {
 	Sites topology.Sites `json:",omitempty"`
 }
 
+func (t testimony) stamp() topology.Stamp {
+	return topology.Stamp{Epoch: t.Epoch, Revision: t.Revision}
+}
+
 func (p *Placer) testify(_ *topology.Node, wantsLayout bool) (testimony, error) {
 	if err := p.checkDisk(callTimeout); err != nil { // it could not answer the round that would wait for it
 		return testimony{}, err
@@ -245,6 +249,8 @@ func (p *Placer) patrol() {
 			}
 		case len(rivals) > 0 && !slices.ContainsFunc(rivals, func(name string) bool { return register.AreForked(found[name], own) }):
 			_, _ = p.change(p.ctx, register.Change{Ask: slices.Concat(rivals, own.Everyone())}, nil) // which retires these, or else the next does
+		case len(rivals) > 0:
+			p.tellOfOverrides(p.ctx, heard)
 		}
 	}
 }

@@ -39,6 +39,7 @@ type Client struct {
 	Tokens *token.Registry
 
 	isShutOut atomic.Bool
+	overrides atomic.Pointer[overrideTimes]
 
 	mu sync.Mutex
 	// placers are those that the map itself has last named, and hints those that another node has named since.

@@ -31,6 +31,8 @@ type news struct {
 	Layout  *topology.Layout `json:",omitzero"`
 	// IsOfOtherLine says that the node's layout is, so that it should ask the map.
 	IsOfOtherLine bool `json:",omitzero"`
+	// Overrides come alone, from a map that is forked.
+	Overrides overrideTimes `json:",omitempty"`
 }
 
 // Hint tells the client who keeps the map, by another node's word.
@@ -57,6 +59,10 @@ func (c *Client) miss() {
 }
 
 func (p *Placer) takeNews(_ *topology.Node, n news) (struct{}, error) {
+	if n.Overrides != nil {
+		p.overrides.Store(&n.Overrides)
+		return struct{}{}, nil
+	}
 	if layout, ok := n.Layout.CompletedBy(p.Topology.Snapshot().Layout()); ok {
 		p.Adopt(layout)
 	}
@@ -84,9 +90,7 @@ func (p *Placer) inform(ctx context.Context, heard testimonies, placers []string
 		theirs := heard[n.Name]
 		return !containsAll(theirs.Placers, placers) || theirs.Revision < layout.Revision && theirs.AddedSum != layout.AddedSum
 	}
-	isOfOtherLine := func(n *topology.Node) bool {
-		return layout.Excludes(topology.Stamp{Epoch: heard[n.Name].Epoch, Revision: heard[n.Name].Revision})
-	}
+	isOfOtherLine := func(n *topology.Node) bool { return layout.Excludes(heard[n.Name].stamp()) }
 	var behind []*topology.Node
 	for _, n := range t.Nodes {
 		if theirs, ok := heard[n.Name]; ok && (missesNodes(n) || theirs.Revision < layout.Revision || isOfOtherLine(n)) {

@@ -40,6 +40,7 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 			return reply, err
 		case reply.Refusal == nil:
 			c.isShutOut.Store(false)
+			c.overrides.Store(nil)
 			return reply, nil
 		case req.Offer == nil || req.Offer.Stamp() != known.Stamp():
 			req.Offer = &known

@@ -173,7 +173,7 @@ func newRecovery(s *session) (*recovery.MapSync, *recovery.StandIn) {
 		IsAway:                func(seat int) bool { return s.contacts[seat].isAway() },
 		WantsNews:             func() bool { return s.guests.isUnseated(s.self) || s.cfg.Placers.IsShutOut() },
 		OnOverriddenElsewhere: func() { s.End(errOverriddenElsewhere) }, WantsUpgrade: s.mayUpgrade, StopCopying: s.borrowers.stop,
-		OnRow: s.notaries.Hear,
+		OnRow: s.notaries.Hear, OverriddenAt: s.cfg.Placers.OverriddenAt,
 	}
 	mapSync := recovery.NewMapSync(cfg)
 	return mapSync, &recovery.StandIn{

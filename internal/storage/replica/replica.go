@@ -39,6 +39,7 @@ type Network interface {
 // Placers keep the cluster's map.
 type Placers interface {
 	IsShutOut() bool
+	OverriddenAt(shard int) int64
 	Do(ctx context.Context, req placer.Request) (placer.Reply, error)
 }
 

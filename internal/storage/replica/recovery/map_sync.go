@@ -40,6 +40,8 @@ type Config struct {
 	WantsUpgrade func() bool
 	// OnRow is given the shard's row from each of the map's replies.
 	OnRow func(clustermap.Row)
+	// OverriddenAt returns the LostAt of an override that a forked map has told of, or 0.
+	OverriddenAt func(shard int) int64
 	// OnOverriddenElsewhere is called if the replica serves, but an override has given its shard to nodes of another line.
 	OnOverriddenElsewhere func()
 	// StopCopying ends any refill or mend. It is called before the Raft node hears of another history.
@@ -90,6 +92,7 @@ func (m *MapSync) AwaitClearance(ctx context.Context) {
 // Step sends the next request, if it is time.
 func (m *MapSync) Step() {
 	status := m.Node.Status()
+	m.hearOfOverride(status, m.OverriddenAt(m.Shard))
 	if !m.MayBeRetired(status) {
 		m.clear()
 	}
@@ -171,9 +174,8 @@ func (m *MapSync) hear(q raft.Question, req placer.Request, reply placer.Reply, 
 		close(m.tried)
 	}
 	m.IsAsking, m.answered, m.Failure = false, m.Loop.Now, err
-	if own := m.Node.Status(); errors.Is(err, placer.ErrOtherLine) && own.Role != raft.Recovering &&
-		reply.Row.Reseed.History.LostAt > own.History.LostAt {
-		m.OnOverriddenElsewhere()
+	if errors.Is(err, placer.ErrOtherLine) {
+		m.hearOfOverride(m.Node.Status(), reply.Row.Reseed.History.LostAt)
 	}
 	if err != nil {
 		m.pause = min(max(2*m.pause, minPause), PollEvery)
@@ -194,6 +196,13 @@ func (m *MapSync) hear(q raft.Question, req placer.Request, reply placer.Reply, 
 		m.Node.MayUpgrade()
 	}
 	m.Node.Placed(q, reply.Row.Row)
+}
+
+// hearOfOverride is given the time of the shard's last override in another line.
+func (m *MapSync) hearOfOverride(own raft.Status, lostAt int64) {
+	if own.Role != raft.Recovering && lostAt > own.History.LostAt {
+		m.OnOverriddenElsewhere()
+	}
 }
 
 // MayBeRetired reports whether a replica has started on a disk from before version 5. Such a disk names no voters, so
