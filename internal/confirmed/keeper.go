@@ -47,6 +47,8 @@ type Keeper struct {
 	floors stream.Floors
 	// version counts the changes to floors since the start.
 	version uint64
+	// onDisk is the content of the last file that this run has saved, or nil.
+	onDisk []byte
 	// checked has, for each shard, the last succession that a replica has vouched for.
 	checked map[int]succession
 
@@ -66,7 +68,7 @@ func Open(cfg Config) *Keeper {
 		files := &filePair{Files: *cfg.Files}
 		k.atStart = files.load(cfg.Log)
 		k.floors = k.atStart.Clone()
-		k.recorder = &recorder{snapshot: k.snapshot, write: files.write, log: cfg.Log.With("disk", "its own, in --state-dir")}
+		k.recorder = &recorder{snapshot: k.snapshot, write: k.saveTo(files), log: cfg.Log.With("disk", "its own, in --state-dir")}
 		others := &standIn{Keeper: k}
 		k.standIn = &recorder{snapshot: others.snapshot, write: others.write, log: cfg.Log.With("disk", "that of another root")}
 		cfg.Network.Handle(wire.RecordFloors, k.answerRecordFloors)
@@ -173,6 +175,19 @@ func (k *Keeper) snapshot() (content []byte, version uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return encode(k.floors), k.version
+}
+
+// saveTo returns a function that writes the server's own files, and notes what they hold.
+func (k *Keeper) saveTo(files *filePair) func([]byte) error {
+	return func(content []byte) error {
+		if err := files.write(content); err != nil {
+			return err
+		}
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.onDisk = content
+		return nil
+	}
 }
 
 // forget drops the floors that pass a test, from memory and from disk.

@@ -26,13 +26,18 @@ type standIn struct {
 	turn int
 }
 
-// snapshot is that of the Keeper, without the floors that its disk has from before the start.
+// snapshot is that of the Keeper, without the floors that its own disk has.
+// The other root may refuse a floor of a shard that is down, and would refuse the rest with it.
 func (s *standIn) snapshot() (content []byte, version uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	saved := s.atStart
+	if s.onDisk != nil {
+		saved, _ = decode(s.onDisk) // encode has made it
+	}
 	var raised stream.Floors
 	for residue, floor := range s.floors.All() {
-		if floor != s.atStart[residue.Modulus][residue.Remainder] {
+		if floor != saved[residue.Modulus][residue.Remainder] {
 			raised.Raise(residue, floor)
 		}
 	}
@@ -46,15 +51,23 @@ func (s *standIn) write(content []byte) error {
 	for range roots {
 		if root := roots[s.turn%len(roots)]; root.Name != s.cfg.Name {
 			ctx, cancel := context.WithTimeout(s.ctx, standInTimeout)
-			_, err = s.cfg.Network.Call(ctx, root, wire.RecordFloors, content)
-			if cancel(); err == nil {
+			_, failure := s.cfg.Network.Call(ctx, root, wire.RecordFloors, content)
+			if cancel(); failure == nil {
 				return nil
 			}
-			err = fmt.Errorf("%s: %w", root.Name, err)
+			if fault.ReasonOf(err) != fault.Unserved { // IsBesideOlderRoot looks for that one
+				err = fmt.Errorf("%s: %w", root.Name, failure)
+			}
 		}
 		s.turn++
 	}
 	return err
+}
+
+// IsBesideOlderRoot reports whether the server's last search for a stand-in failed, and found a root that does not know the call.
+// Release cb4f9845 stands in for nobody, but takes writes itself.
+func (k *Keeper) IsBesideOlderRoot() bool {
+	return k.standIn != nil && fault.ReasonOf(k.standIn.failure()) == fault.Unserved
 }
 
 // answerRecordFloors answers wire.RecordFloors. It uses only this server's disk, so a request never goes round in a circle.

@@ -139,11 +139,15 @@ func (q *queryServer) report(self status.Node) status.Report {
 
 func (*queryServer) confirm(context.Context) string { return "" }
 
-// health is always ready: a query server holds no samples, and routes around what is down. It refuses writes only when no other
-// root can record them either, so a proxy would gain nothing by leaving it, and would lose its queries.
+// health is nearly always ready: a query server holds no samples, and routes around what is down. It refuses writes only when no
+// other root records them either, so a proxy gains by leaving it only if such a root is too old to stand in.
 func (q *queryServer) health() (status.State, string) {
 	if err := q.writer.Floors().Refusal(); err != nil {
-		return status.Ready, "it refuses writes: " + err.Error()
+		state := status.Ready
+		if q.writer.Floors().IsBesideOlderRoot() {
+			state = status.ReadOnly
+		}
+		return state, "it refuses writes: " + err.Error()
 	}
 	if err := q.writer.Floors().Failure(); err != nil {
 		return status.Ready, "another root records its writes, so check its --state-dir: " + err.Error()

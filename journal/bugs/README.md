@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 76 are open in whole or in part, and 1,034 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 79 are open in whole or in part, and 1,036 are fixed or closed.
 
 ## Open
 
@@ -10,6 +10,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A later layout undid a return to copies](a-later-layout-undid-a-return-to-copies.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
 - [A map that forgets a fresh record](a-map-that-forgets-a-fresh-record.md) (loss)
+- [A running restore replaces a later write](a-running-restore-replaces-a-later-write.md) (loss)
 - [A stopped spare loses what its overridden disk needs](a-stopped-spare-loses-what-its-overridden-disk-needs.md) (loss)
 - [An edit erased a write that waited in the leader](an-edit-erased-a-write-that-waited-in-the-leader.md) (loss)
 - [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md) (loss)
@@ -19,6 +20,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A line without a time is saved twice if it is retried](a-line-without-a-time-is-saved-twice.md) (wrong answer)
 - [A meter without a sample in the range gets no warning](a-meter-without-a-sample-in-the-range-gets-no-warning.md) (wrong answer)
 - [A read of later times names no override](a-read-of-later-times-names-no-override.md) (wrong answer)
+- [A server forgets what an absent root recorded for it](a-server-forgets-what-an-absent-root-recorded.md) (wrong answer)
 - [An unconfirmed export stays with a cut-off site](an-unconfirmed-export-stays-with-a-cut-off-site.md) (wrong answer)
 - [An unconfirmed read prefers a given-up disk](an-unconfirmed-read-prefers-a-given-up-disk.md) (wrong answer)
 - [Both sides of an override answer until they meet](both-sides-of-an-override-answer-until-they-meet.md) (wrong answer)
@@ -63,6 +65,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A row of splits keeps senders behind](a-row-of-splits-keeps-senders-behind.md) (promise)
 - [A second missing shard gets no wait](a-second-missing-shard-gets-no-wait.md) (promise)
 - [A split on slow disks fails writes](a-split-on-slow-disks-fails-writes.md) (promise)
+- [A stopped shard stopped the root that recorded for another](a-stopped-shard-stopped-a-stand-in.md) (promise, in no release)
 - [A trickle of handovers slows all writes](a-trickle-of-handovers-slows-all-writes.md) (promise)
 - [An export can go inside a table](an-export-can-go-inside-a-table.md) (promise)
 - [An old disk can be kept for nothing](an-old-disk-can-be-kept-for-nothing.md) (promise)
@@ -890,6 +893,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A query from the beginning could not be divided or estimated](a-query-from-the-beginning-could-not-be-divided.md)
 - [A quiet export printed an unasked answer](a-quiet-export-printed-an-unasked-answer.md)
 - [A read-only state folder stopped clients behind proxies](a-read-only-state-folder-stopped-clients-behind-proxies.md)
+- [A ready root refused all writes beside an older one](a-ready-root-refused-writes-beside-an-older-one.md)
+- [A replacement of other series ended a ticket](a-replacement-of-other-series-ended-a-ticket.md)
 - [A reader far below the least rate was never dropped](a-trickling-reader-is-never-dropped.md)
 - [A record from an undone upgrade stopped the next one](a-record-of-an-undone-upgrade-stopped-the-next.md)
 - [A refill copied the store twice](a-refill-copied-the-store-twice.md)

@@ -8,7 +8,7 @@
 
 **Cause.** Such a root [refused writes](a-server-confirmed-writes-that-it-could-not-record.md), and relied on `/-/ready` to move its senders. nginx has no health check, and HAProxy has one for both reads and writes.
 
-**Fix.** The server sends its floors to another root, which records them as its own before the write is confirmed. It refuses writes only if no root can. It stays ready, since no other root would do better.
+**Fix.** The server sends its floors to another root, which records them as its own before the write is confirmed. It refuses writes only if no root can. It stays ready, [unless an older root would do better](a-ready-root-refused-writes-beside-an-older-one.md).
 
 **Cost.** While the disk is down, a write waits for a round trip to another root too. That was not measured.
 

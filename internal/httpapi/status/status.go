@@ -28,7 +28,9 @@ const (
 	Ready      State = "ready"
 	CatchingUp State = "catching up"
 	// Blocked is a replica that has caught up, in a shard that saves nothing until a peer returns or takes its place.
-	Blocked     State = "blocked"
+	Blocked State = "blocked"
+	// ReadOnly is a query server that refuses writes which another root would take.
+	ReadOnly    State = "read-only"
 	Draining    State = "draining"
 	Unreachable State = "unreachable"
 )

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/withdrawal"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -45,6 +47,23 @@ func TestLiveSeriesOfUnequalLagAreDeletedWithAnOldTicket(t *testing.T) {
 			ticket := s.offer(deleting(both), 1, "")
 			s.save(point{"x", now - 4000}.with(1))
 			s.requireLate(deleting(both), ticket, false)
+		})
+	})
+}
+
+// A restore replaces its samples by one call after another, as it reads them from the bucket.
+func TestARunningRestoreSparesAWriteThatWasConfirmedSinceItBegan(t *testing.T) {
+	knownbug.Expect(t, "the restore has changed the write", func(t *testing.T) {
+		inShard(t, options{seed: 1}, func(s *shard) {
+			first, second := point{"x", daysAgo(0)}, point{"y", daysAgo(0)}
+			restore := write.WithAttempt(s.t.Context(), withdrawal.Attempt{Epoch: withdrawal.FirstEpoch})
+			restore = write.WithClientCheck(restore, func(context.Context) error { return nil })
+			_, err := s.writers[1].Replace(restore, []write.Series{first.with(1)})
+			s.must(err)
+			s.save(second.with(8))
+			if _, err = s.writers[1].Replace(restore, []write.Series{second.with(1)}); err == nil {
+				s.t.Error("the restore has changed the write")
+			}
 		})
 	})
 }

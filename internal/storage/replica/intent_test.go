@@ -221,6 +221,30 @@ func TestAnEditSparesAWriteThatWaitedInTheLeaderWhenItBegan(t *testing.T) {
 	}
 }
 
+// The leader knows the series, so the replacement comes without its key.
+func TestAWaitingReplacementOfAnotherSeriesEndsNoTicket(t *testing.T) {
+	x, y, z := point{"x", daysAgo(0)}, point{"y", daysAgo(0)}, point{"z", daysAgo(0)}
+	inShard(t, options{seed: 1}, func(s *shard) {
+		s.save(x.with(1), y.with(1), z.with(1))
+		endRound := s.impose(true, func(r route) bool { return r.method == wire.Raft })
+		var senders sync.WaitGroup
+		senders.Go(func() {
+			_, err := s.writers[1].Write(s.t.Context(), []write.Series{point{"z", daysAgo(0) + 1}.with(2)})
+			s.must(err)
+		})
+		time.Sleep(50 * time.Millisecond)
+		senders.Go(func() { s.must(replacing(y.with(2)).run(s.t.Context(), s.writers[0])) })
+		time.Sleep(50 * time.Millisecond)
+		edit := deleting(deletion("x", 0, series.MaxTime))
+		edit.isNamed = true
+		ticket := s.offer(edit, 1, "")
+		endRound()
+		senders.Wait()
+		s.must(s.deliver(edit, 1, ticket))
+		s.expect(values{y: 2, z: 1, {"z", daysAgo(0) + 1}: 2}, A, B, C)
+	})
+}
+
 // keepWriting has a server repeat a sample without a pause. stop returns how long its slowest write took.
 func (s *shard) keepWriting(one write.Series) (stop func() time.Duration) {
 	var isStopped atomic.Bool

@@ -51,7 +51,7 @@ type proposal struct {
 	screening *intent.Screening
 	lastTime  int64
 	// showItems shows its samples to a further screening. If they meet an intent there, mayScreenAgain makes the proposal
-	// stale, since a new verdict can tell their keys and defer them.
+	// stale, since a new verdict can tell their keys, and defer those of a plain write.
 	showItems      func(*intent.Screening)
 	mayScreenAgain bool
 

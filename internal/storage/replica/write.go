@@ -175,7 +175,7 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 			}
 		}
 		p := &proposal{request: &req, frees: req.Kind == wire.Delete || req.Kind == wire.Withdraw, startBy: startBy}
-		p.isRetry, p.mayScreenAgain = tries > 1, req.Kind == wire.Samples && tries < maxScreenings
+		p.isRetry, p.mayScreenAgain = tries > 1, tries < maxScreenings
 		reply, isStale, err := s.attempt(ctx, p)
 		if err != nil || !isStale {
 			return reply, err

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 )
 
@@ -98,6 +99,59 @@ func TestAnotherRootRecordsForAServerWhoseDiskHasFailed(t *testing.T) {
 	if response.Body.Close(); response.StatusCode != http.StatusOK {
 		t.Errorf("a root that answers queries is not ready: %s", response.Status)
 	}
+}
+
+func TestARootThatRefusesWritesIsNotReadyBesideOneOfTheLastRelease(t *testing.T) {
+	t.Parallel()
+	c := e2e.UpRelease(t, e2e.LastRelease, "--shards", "1", "--leaves", "0", "--mids", "0", "--workers", "0", "--roots", "2")
+	c.Restart("root-0")
+	spoilRecord(t, c)
+	header, body := late.RemoteWrite()
+	if reply := e2e.Post(t, c.URL+writeproto.Path, header, body); reply.Status != http.StatusServiceUnavailable {
+		t.Fatalf("a write that no root can record gets %v", reply)
+	}
+	e2e.Eventually(t, func() error {
+		response, err := c.HTTP.Get(c.URL + "/-/ready")
+		if err != nil {
+			return err
+		}
+		if response.Body.Close(); response.StatusCode != http.StatusServiceUnavailable {
+			return fmt.Errorf("a proxy would keep its senders on that root, whose /-/ready gets %s", response.Status)
+		}
+		return nil
+	})
+}
+
+func TestAServerAnswersNothingWithoutAWriteThatAnAbsentRootRecorded(t *testing.T) {
+	t.Parallel()
+	const lacksWrite = "an export is complete without a confirmed write"
+	knownbug.Expect(t, lacksWrite, func(t *testing.T) {
+		c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0", "--workers", "0", "--roots", "2")
+		spoilRecord(t, c)
+		c.Down()
+		var restores []func()
+		for _, name := range replicas {
+			restores = append(restores, copyDisk(t, c, name))
+		}
+		c.Up()
+		c.Save(late)
+		c.Down()
+		for _, restore := range restores {
+			restore()
+		}
+		back := append([]string{"root-0"}, replicas...)
+		for _, name := range back {
+			c.Start(name)
+		}
+		c.AwaitReady(back...)
+		if export := c.ExportFrom(0); export.Status == 0 {
+			got, err := e2e.ParseSamples(export.Stdout)
+			must(t, err)
+			if err := got.Diff(early.With(late)); err != nil {
+				t.Errorf("%s: %v", lacksWrite, err)
+			}
+		}
+	})
 }
 
 func TestAServerThatCannotWriteItsRecordConfirmsNothingUntilItCan(t *testing.T) {
