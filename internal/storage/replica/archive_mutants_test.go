@@ -17,7 +17,7 @@ func TestTheArchiveCatchesMutants(t *testing.T) {
 		"the log keeps attachments": {"TestAnAttachmentSoonLeavesTheLog", "trim.go", ", source.LastAttachment()", ""},
 		"an heir replays any":       {"TestHeirsReplayNoOldAttachment", "heir/heir.go", "!h.hasCopied {", "false {"},
 
-		"an attachment passes no gate":   {"TestALateAttachmentUndoesNoDeletion", "archive.go", " request: gate,", ""},
+		"an attachment passes no gate":   {"TestALateAttachmentUndoesNoDeletion", "archive.go", ", request: gate}", "}"},
 		"a server learns of any edit":    {"TestALateAttachmentUndoesNoDeletion", "../archive/attach.go", "time.Now().After(learnBy)", "learnBy.IsZero()"},
 		"an attachment names no attempt": {"TestAWithdrawnAttachmentAddsNothing", "../archive/attach.go", "{r.Attempt}", "{}"},
 

@@ -131,6 +131,7 @@ var tooSlow = []string{
 	"small writes beside an export through the root",
 	"small queries beside an export through the root",
 	"large queries beside an export through the root",
+	"large queries beside an aggregate",
 	"small writes beside many workers",
 	"a crowd of writers beside many workers",
 	"a crowd of viewers beside many workers",
