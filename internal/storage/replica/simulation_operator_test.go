@@ -103,12 +103,17 @@ func (s *schedule) loseTwo() {
 
 // overrideUntilReady overrides one blocked replica after another, and sometimes restarts one in between.
 func (s *schedule) overrideUntilReady(replicas []int) {
+	s.repeatUntilReady(func() { s.override() }, replicas)
+}
+
+// repeatUntilReady is overrideUntilReady with the operator's way to override.
+func (s *schedule) repeatUntilReady(override func(), replicas []int) {
 	restarts := s.random.IntN(3)
 	time.Sleep(noticeTime) // an operator does not give up a replica that is just starting
 	s.await("ready after overrides", func() bool {
 		if i := pick(s.random, replicas...); s.status(i).Blocked {
 			s.tally("override")
-			s.override()
+			override()
 			if time.Sleep(s.pause()); restarts > 0 {
 				restarts--
 				i = pick(s.random, replicas...)

@@ -109,6 +109,7 @@ func (s *shard) awaitPlacers() {
 
 // rollBackTwo takes two disks back to copies, which may hold a fence on the third, or empties one of them.
 // The third has everything, and starts late. Nothing may be lost, with or without an override.
+// The two are placers as well, so the map forks if the fourth placer has missed its last rounds.
 func (s *schedule) rollBackTwo() {
 	a, b, sound, ok := s.beginOnGoodDisks("roll back two")
 	if !ok {
@@ -133,7 +134,7 @@ func (s *schedule) rollBackTwo() {
 	time.Sleep(noticeTime)
 	s.work()
 	s.start(sound)
-	s.overrideUntilReady([]int{A, B, C})
+	s.repeatUntilReady(s.overrideEndingAFork, []int{A, B, C})
 }
 
 // fork takes two disks back while the third lacks what they lose. The map notices that if the copies are from before
