@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 79 are open in whole or in part, and 1,036 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 79 are open in whole or in part, and 1,037 are fixed or closed.
 
 ## Open
 
@@ -1133,6 +1133,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The checker summed beyond its record](the-checker-summed-beyond-its-record.md)
 - [The checker took a restore's question for a violation](the-checker-took-a-restores-question-for-a-violation.md)
 - [The proxy that tests the checker hardly ever lied about PromQL](the-lying-proxy-rarely-lied.md)
+- [The simulated operator ignored a forked map](the-simulated-operator-ignored-a-forked-map.md)
 - [The status blamed a closed connection for a frozen node](the-status-blamed-a-closed-connection-for-a-frozen-node.md)
 - [The store's model test forgot that a replay was inexact](the-store-model-forgot-an-inexact-replay.md)
 - [The test of a crowd waited for a client that had been dropped](a-crowds-test-waited-for-a-dropped-client.md)
