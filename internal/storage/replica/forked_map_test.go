@@ -34,6 +34,10 @@ func TestAnOverrideThatEndsAForkOfTheMapKeepsTheWritesOfTheSoundDisk(t *testing.
 		s.awaitPlacers()
 		s.save(x.with(1))
 		copyOfC, root := s.backup(C), s.topology.Tier(1)[0]
+		s.crash(C) // so that A will know the copy for an old one, and the shard will need an override
+		s.start(C)
+		s.awaitReady(A, B, C)
+		s.awaitPlacers()
 		heal := s.impose(false, func(r route) bool { return strings.HasPrefix(r.method, "map.") && (r.from == root || r.to == root) })
 		for range 3 {
 			_, err := s.machines[A].placer.Do(s.t.Context(), placer.Request{})
@@ -50,6 +54,7 @@ func TestAnOverrideThatEndsAForkOfTheMapKeepsTheWritesOfTheSoundDisk(t *testing.
 		s.start(A)
 		time.Sleep(noticeTime)
 
+		s.await("blocked", func() bool { return s.status(C).Blocked })
 		if s.override() {
 			s.t.Fatal("an override has chosen a line of the map by itself")
 		}
