@@ -23,6 +23,7 @@ A refused node takes the map's layout, unless it holds that shard. Then it waits
 We also let every query server follow the map that had refused it. Former placers on old disks could so have won a root that was cut off from the true ones. A server now follows only if it has met one of those placers, or none at all.
 Nor had we seen that replicas which an override had wrongly given up were halted only because their layout spread. The first placer now tells nodes of another line to ask the map, and a serving replica halts if its refusal shows a later override.
 That still left a race, and its test failed in about half of its runs. Where the lost replicas had been placers, their copies of the map are forked from the override's. A refusal takes a round, and none passes once the first placer has found the fork, which also ended its news. So only the replicas that asked in the first milliseconds after the partition halted, and two others could go on serving. While the map is forked, the first placer now sends nodes of another line the times of the overrides in its own copy, which takes no round.
+We compared seats by their names alone, but [both lines may use the same names](bugs/seats-with-the-same-names-passed-for-the-same.md). Their rosters are now compared too.
 
 **Cost.** Every cluster now has a layout, so each storage node saves one small note after a cold start. The layout grows by about 25 bytes for each cold start, and each row of the map by about 75. Those are counted from the JSON, and no time was measured. A machine that holds a contested shard needs an operator.
 

@@ -35,6 +35,19 @@ func (l Layout) MovesBeyond(other Layout) (shards []int) {
 	return shards
 }
 
+// MovedApart returns the shards that both lines have moved since they parted, each by a roster of its own.
+// Their seats may have the same names, since each line picks the same spares and gives new machines the same names.
+func (l Layout) MovedApart(other Layout) (shards []int) {
+	for shard, at := range l.SeatedAt {
+		theirs := other.SeatedAt[shard]
+		isSameRoster := at.Founding == theirs.Founding && at.Term == theirs.Term && at.Index == theirs.Index
+		if other.Excludes(at.Since) && l.Excludes(theirs.Since) && !isSameRoster {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
 // Continue records that l follows from another layout, and from all that this follows from.
 func (l *Layout) Continue(earlier Layout) {
 	continues := map[uint64]uint64{}

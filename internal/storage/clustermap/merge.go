@@ -31,14 +31,15 @@ func (m *Map) Contested(other topology.Layout, t *topology.Topology) []int {
 	if other.Origin != m.Origin {
 		return nil
 	}
-	shards := slices.DeleteFunc(other.MovesBeyond(m.Layout), func(shard int) bool {
+	moved := slices.Concat(other.MovesBeyond(m.Layout), other.MovedApart(m.Layout))
+	shards := slices.DeleteFunc(moved, func(shard int) bool {
 		for shard >= max(t.FirstShards(), m.Layout.Shards) {
 			shard = t.Parent(shard)
 		}
 		return !m.Rows[shard].hasGoneOnOutside(other)
 	})
 	slices.Sort(shards)
-	return shards
+	return slices.Compact(shards)
 }
 
 // hasGoneOnOutside reports whether a quorum of the shard has started in epochs that a layout does not know.

@@ -71,3 +71,46 @@ func TestALayoutWithoutAnEpochUnseatsNoShardThatHasGoneOn(t *testing.T) {
 		}
 	})
 }
+
+// Both lines move shard 0 to a node of the same name, which may be another machine in each.
+func TestSeatsWithTheSameNamesAreContestedUnlessTheirRosterIsTheSame(t *testing.T) {
+	const abandonedTerm = 2
+	file := topology.New(topology.Shape{Shards: 1, Spares: 1, Tiers: []int{1}})
+	move := func(m *Map, term uint64) {
+		roster := logid.Roster{Term: term, Index: 5, Full: true}
+		for seat, name := range []string{"spare-0", "storage-0-b", "storage-0-c"} {
+			roster.Nodes[seat] = logid.NodeID(file.Node(name).ID())
+		}
+		m.Apply(Update{Report: &Report{Roster: roster}})
+		m.FollowMarks(file)
+	}
+	var copied Map
+	copied.BeginEpoch(1)
+	abandoned := copied.Clone()
+	move(&abandoned, abandonedTerm)
+	abandoned.Layout.Revision += 10
+
+	for name, test := range map[string]struct {
+		term      uint64
+		started   int
+		contested []int
+	}{
+		"by an earlier roster":       {abandonedTerm - 1, 2, []int{0}},
+		"by a later roster":          {abandonedTerm + 1, 2, []int{0}},
+		"by the same roster":         {abandonedTerm, 2, nil},
+		"only the map has gone back": {abandonedTerm + 1, 0, nil},
+	} {
+		m := copied.Clone()
+		m.BeginEpoch(2)
+		for seat := range test.started {
+			m.Apply(Update{Voids: true, Starts: &seat})
+		}
+		move(&m, test.term)
+		if got := m.Contested(abandoned.Layout, file); !slices.Equal(got, test.contested) {
+			t.Errorf("%s: the shards %v are contested", name, got)
+		}
+		if m.Merge(abandoned.Layout, file); m.Layout.Supersedes(abandoned.Layout) != (test.contested == nil) {
+			t.Errorf("%s: the layout is %+v", name, m.Layout)
+		}
+	}
+}
