@@ -1,19 +1,6 @@
 package node
 
-import (
-	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/placer"
-)
-
-// locator returns locate, which also asks the map about a peer that was added. Only the layout has that one's address.
-func (n *node) locator(placers *placer.Client) func(*topology.Node) string {
-	return func(peer *topology.Node) string {
-		if n.topology.Snapshot().File().Node(peer.Name) == nil {
-			placers.Doubt()
-		}
-		return n.locate(peer)
-	}
-}
+import "kestrelgrid.example/sluice/internal/model/topology"
 
 // locate returns a peer's address, after taking over a new one that the topology file has for it.
 //

@@ -49,7 +49,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	bucket := n.openArchive()
 	r, err := replica.Open(replica.Config{
 		Nodes: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log, Memory: storeBytes,
-		Placers: placers, OnUpgrade: record.Begin, Locate: n.locator(placers), Archive: bucket.Chunks,
+		Placers: placers, OnUpgrade: record.Begin, Locate: n.locate, Archive: bucket.Chunks,
 		Abstains: heal.MustAbstain(n.dataDir()), OnWrite: n.network.Foreground().Note,
 	})
 	if err != nil {

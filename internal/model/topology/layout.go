@@ -49,8 +49,6 @@ type Layout struct {
 	Removed []string `json:",omitempty"`
 	// AddedSum is a hash of Added, which is only ever appended to.
 	AddedSum uint64 `json:",omitzero"`
-	// Addresses has those to which nodes of Added have moved, the latest last. That map is replaced, and never changed.
-	Addresses map[string][]string `json:",omitempty"`
 	// Seats names the nodes of the shards that have moved, and Learners those that are being filled.
 	Seats    map[int][Replicas]string `json:",omitempty"`
 	Learners map[int]Learner          `json:",omitempty"`
@@ -88,21 +86,6 @@ func (l Layout) Disowns(origin uint64) bool { return len(l.Seats) > 0 && l.Origi
 // ChangesNodes reports whether any node has been added, removed or moved, or is being moved.
 func (l Layout) ChangesNodes() bool {
 	return len(l.Added)+len(l.Removed)+len(l.Seats)+len(l.Learners) > 0
-}
-
-// IsNewAddress reports whether a node that was added has an address which the layout has never had for it.
-// A former address is no news, since a machine that was replaced may boot again with its old file.
-func (l Layout) IsNewAddress(n *Node) bool {
-	i := slices.IndexFunc(l.Added, n.Is)
-	return i >= 0 && l.Added[i].Address != n.Address && !slices.Contains(l.Addresses[n.Name], n.Address)
-}
-
-// Readdress records that a node which was added has moved to its address.
-func (l *Layout) Readdress(n *Node) {
-	addresses := map[string][]string{}
-	maps.Copy(addresses, l.Addresses)
-	addresses[n.Name] = append(slices.Clip(addresses[n.Name]), n.Address)
-	l.Addresses = addresses
 }
 
 // Supersedes reports whether a node that has another layout should take l instead.
@@ -171,11 +154,7 @@ func (t *Topology) With(l Layout) *Topology {
 	}
 	for _, n := range l.Added {
 		if isNew(n) {
-			added := *n
-			if moves := l.Addresses[n.Name]; len(moves) > 0 {
-				added.Address = moves[len(moves)-1]
-			}
-			next.Nodes = append(next.Nodes, &added)
+			next.Nodes = append(next.Nodes, new(*n))
 		}
 	}
 	next.index()
@@ -260,7 +239,7 @@ func (t *Topology) StorageOn(host string) []*Node {
 
 // Flattened returns the topology file that a new machine needs: the nodes in their first seats, and all that were added as spares.
 func (t *Topology) Flattened() *Topology {
-	flat := t.With(Layout{Added: t.layout.Added, Addresses: t.layout.Addresses})
+	flat := t.With(Layout{Added: t.layout.Added})
 	flat.file, flat.layout = nil, Layout{}
 	return flat
 }

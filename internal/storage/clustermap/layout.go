@@ -31,15 +31,11 @@ func (m *Map) Plan(n *topology.Node) {
 	}
 }
 
-// admit adds a spare to the layout, unless that has had one of its name. Other nodes' files may lack it,
-// so they also learn from the layout if it has moved to another address.
+// admit adds a spare to the layout, unless that has had one of its name. Other nodes' files may lack it.
 func (m *Map) admit(spare *topology.Node) {
 	m.Unstarted = slices.DeleteFunc(slices.Clone(m.Unstarted), func(name string) bool { return name == spare.Name })
 	if !slices.ContainsFunc(m.Layout.Added, spare.Is) && !slices.Contains(m.Layout.Removed, spare.Name) {
 		m.Relayout(func(l *topology.Layout) { l.Added = append(l.Added, spare) })
-	}
-	if m.Layout.IsNewAddress(spare) {
-		m.Relayout(func(l *topology.Layout) { l.Readdress(spare) })
 	}
 }
 

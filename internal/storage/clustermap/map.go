@@ -65,7 +65,7 @@ type Update struct {
 	// Lineage raises the row's.
 	Lineage Lineage
 	Cut     *Cut
-	// Spare is one that may be new to the cluster, or any added node that may have a new address.
+	// Spare is one that may be new to the cluster.
 	Spare *topology.Node
 }
 

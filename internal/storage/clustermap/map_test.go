@@ -165,17 +165,3 @@ func TestAMapTakesTheLaterSeatsOfAnotherLayoutWithItsRevision(t *testing.T) {
 		t.Errorf("revision %d has the seats %v", m.Layout.Revision, m.Layout.Seats)
 	}
 }
-
-func TestAnAddedNodeMovesToANewAddressAndNeverBack(t *testing.T) {
-	file := topology.New(topology.Shape{Shards: 1, Tiers: []int{1}})
-	var m Map
-	for _, step := range []struct{ says, want string }{
-		{"first:1", "first:1"}, {"second:1", "second:1"}, {"first:1", "second:1"}, {"third:1", "third:1"}, {"second:1", "third:1"},
-	} {
-		m.Apply(Update{Spare: &topology.Node{Name: "added", Role: topology.Storage, Shard: topology.NoShard, Address: step.says}})
-		running := file.With(m.Layout)
-		if got, filed := running.Node("added").Address, running.Flattened().Node("added").Address; got != step.want || filed != step.want {
-			t.Errorf("once it says %s, it is at %s, and at %s in a new machine's file", step.says, got, filed)
-		}
-	}
-}

@@ -141,17 +141,12 @@ func Join(servers ...*topology.Node) Order {
 }
 
 // Report has a query server Join whenever its layout says that it has not started, until ctx ends.
-// It also tells the map if the server was added, and has moved to another address.
 func (s Spreader) Report(ctx context.Context, p *placer.Placer) {
 	for holder := s.Placers.Topology; ctx.Err() == nil; {
 		changed := holder.Changed()
 		var retry <-chan time.Time
 		if slices.Contains(holder.Snapshot().Layout().Pending, s.Self.Name) {
 			_, _ = s.Give(ctx, p, Join(s.Self)) // the layout shows whether it has worked
-			retry = time.After(askEvery)
-		}
-		if holder.Snapshot().Layout().IsNewAddress(s.Self) {
-			_, _ = s.Placers.Do(ctx, placer.Request{Shard: topology.NoShard, Spare: s.Self}) // likewise
 			retry = time.After(askEvery)
 		}
 		select {

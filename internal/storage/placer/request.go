@@ -20,7 +20,7 @@ type Request struct {
 	Appoints *clustermap.Appointing `json:",omitzero"`
 	// Upgrades asks whether the shard may go on to version 5. It may as soon as the map exists.
 	Upgrades bool `json:",omitzero"`
-	// Spare is one that may be new to the cluster, or any added node that may have a new address.
+	// Spare is one that may be new to the cluster.
 	Spare *topology.Node `json:",omitzero"`
 	// Layout is the revision that the asker has, and Epoch and AddedSum are that layout's. The Client sets them.
 	Layout, Epoch, AddedSum uint64 `json:",omitzero"`
