@@ -31,6 +31,7 @@ func (m *Map) recordCut(c Cut) {
 	}
 	row.Row = logid.Row{Founding: c.Birth.History.Founding, Reseed: c.Birth, Mark: c.Birth.Roster}
 	row.Revision, row.Lineage, row.Incarnations = row.Revision+1, row.Lineage.With(parent.Lineage), c.Incarnations
+	row.StartedIn = parent.StartedIn // the child goes on from the same disks
 	m.setRow(c.Child, row)
 	if _, isSeated := m.Layout.Seats[c.Child]; isSeated {
 		return

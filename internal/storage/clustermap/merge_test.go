@@ -114,3 +114,29 @@ func TestSeatsWithTheSameNamesAreContestedUnlessTheirRosterIsTheSame(t *testing.
 		}
 	}
 }
+
+// Both lines split shard 0, and the child has not restarted since.
+func TestAChildThatBothLinesHaveSplitOffIsContested(t *testing.T) {
+	file := topology.New(topology.Shape{Shards: 1, Spares: 6, Tiers: []int{1}})
+	split := func(m *Map, term uint64, heirs [topology.Replicas]string) {
+		birth := reseedNamed(term)
+		birth.Roster.Term = term
+		m.Apply(Update{Shard: 1, Cut: &Cut{Child: 1, Birth: birth, Heirs: heirs}})
+	}
+	var copied Map
+	copied.BeginEpoch(1)
+	abandoned := copied.Clone()
+	split(&abandoned, 1, [...]string{"spare-0", "spare-1", "spare-2"})
+
+	for _, heirs := range [][topology.Replicas]string{abandoned.Layout.Seats[1], {"spare-3", "spare-4", "spare-5"}} {
+		m := copied.Clone()
+		m.BeginEpoch(2)
+		for seat := range topology.Replicas {
+			m.Apply(Update{Voids: true, Starts: &seat})
+		}
+		split(&m, 2, heirs)
+		if got := m.Contested(abandoned.Layout, file); !slices.Equal(got, []int{1}) {
+			t.Errorf("with the heirs %v, the shards %v are contested", heirs, got)
+		}
+	}
+}

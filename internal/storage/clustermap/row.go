@@ -17,6 +17,7 @@ type Row struct {
 	// Incarnations are those of the Cut that began the shard, if one did.
 	Incarnations [topology.Replicas]uint64 `json:",omitzero"`
 	// StartedIn has the layout's epoch in which each seat's voter has last started, or been reseeded.
+	// A child begins with its parent's.
 	StartedIn [topology.Replicas]uint64 `json:",omitzero"`
 	// Appointments name the notaries of its replicas, the latest last. The slice is never changed.
 	Appointments []Appointment `json:",omitempty"`
