@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 79 are open in whole or in part, and 1,037 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 80 are open in whole or in part, and 1,037 are fixed or closed.
 
 ## Open
 
@@ -67,6 +67,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A split on slow disks fails writes](a-split-on-slow-disks-fails-writes.md) (promise)
 - [A stopped shard stopped the root that recorded for another](a-stopped-shard-stopped-a-stand-in.md) (promise, in no release)
 - [A trickle of handovers slows all writes](a-trickle-of-handovers-slows-all-writes.md) (promise)
+- [An added node could not change its address](an-added-node-could-not-change-its-address.md) (promise)
 - [An export can go inside a table](an-export-can-go-inside-a-table.md) (promise)
 - [An old disk can be kept for nothing](an-old-disk-can-be-kept-for-nothing.md) (promise)
 - [Beside a cut link, the wait for shards multiplies](beside-a-cut-link-the-wait-for-shards-multiplies.md) (promise)
@@ -519,6 +520,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Rounded ids merged their meters](rounded-ids-merged-their-meters.md)
 - [Rows that ran past midnight under one date landed a day early](rows-past-midnight-landed-a-day-early.md)
 - [Rows under a merged date were skipped](rows-under-a-merged-date-were-skipped.md)
+- [Seats with the same names passed for the same](seats-with-the-same-names-passed-for-the-same.md)
 - [Series that came to have the same labels counted twice](series-with-the-same-labels-counted-twice.md)
 - [Sheets lost rows, labels and digits](sheets-lost-rows-labels-and-digits.md)
 - [Some columns get a wrong role unasked](some-columns-get-a-wrong-role-unasked.md)
@@ -961,7 +963,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [After one failed call, a follower with slow syncs got small calls for good](a-slow-follower-got-small-calls-for-good.md)
 - [After one missing shard, a partial export gave up a sound one in a rolling restart](a-partial-export-gave-up-a-sound-shard.md)
 - [An `up` that still waited stopped the nodes of the next](a-waiting-up-stopped-the-next-ones-nodes.md)
-- [An added node could not change its address](an-added-node-could-not-change-its-address.md)
 - [An added root hid a shared rack, or invented one](an-added-root-renumbered-the-racks.md)
 - [An election that began late failed the writes that had waited for it](a-late-election-failed-writes.md)
 - [An emptied replica said ready for a moment](an-emptied-replica-said-ready-for-a-moment.md)
