@@ -11,5 +11,6 @@ In a second case, the same drain or growth was repeated with the same spares, an
 Besides, a shard that had been split off since the return never counted as having gone on until it restarted, whatever its seats.
 
 **Fix.** A shard that has gone on is also contested if both lines have moved it, each by a roster of its own, and a child inherits its parent's record of starts. The forgotten holders then wait with their disks untouched, and the empty spare takes the map's layout.
+At first that also shut out a former heir whose child has gone to other nodes, and `TestADiskOfASplitThatARollbackUndidIsKeptAfterAnother` failed. Such a node takes the map's layout too, and sets its disk aside as before.
 
 **Test.** `TestSeatsWithTheSameNamesAreContestedUnlessTheirRosterIsTheSame` and `TestAChildThatBothLinesHaveSplitOffIsContested` in `internal/storage/clustermap`.

@@ -61,7 +61,7 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 func (c *Client) giveUp(refused topology.Layout, r Refusal, placers []string) error {
 	holds := func(shard int) bool {
 		seats := refused.Seats[shard]
-		return c.Self != nil && slices.Contains(seats[:], c.Self.Name)
+		return c.Self != nil && slices.Contains(seats[:], c.Self.Name) && !c.isReplacedHeir(shard, refused, r.Layout)
 	}
 	if slices.ContainsFunc(r.Contested, holds) {
 		return ErrOtherLine
@@ -77,6 +77,14 @@ func (c *Client) giveUp(refused topology.Layout, r Refusal, placers []string) er
 		return errOtherPast
 	}
 	return nil
+}
+
+// isReplacedHeir reports whether both lines have a shard as a child, and the map's has seated it on other nodes than this.
+// The node then leaves as any former voter does, and sets its disk aside unless the new voters have all that is on it.
+func (c *Client) isReplacedHeir(shard int, refused, current topology.Layout) bool {
+	seats := current.Seats[shard]
+	isChild := shard >= c.Topology.Snapshot().FirstShards()
+	return isChild && slices.Contains(refused.MovedApart(current), shard) && !slices.Contains(seats[:], c.Self.Name)
 }
 
 // IsShutOut reports whether the map's last answer was ErrOtherLine.
