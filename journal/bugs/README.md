@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 80 are open in whole or in part, and 1,037 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 84 are open in whole or in part, and 1,037 are fixed or closed.
 
 ## Open
 
@@ -10,12 +10,14 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A later layout undid a return to copies](a-later-layout-undid-a-return-to-copies.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
 - [A map that forgets a fresh record](a-map-that-forgets-a-fresh-record.md) (loss)
+- [A read error hides a damaged store from an override](a-read-error-hides-a-damaged-store-from-an-override.md) (loss)
 - [A running restore replaces a later write](a-running-restore-replaces-a-later-write.md) (loss)
 - [A stopped spare loses what its overridden disk needs](a-stopped-spare-loses-what-its-overridden-disk-needs.md) (loss)
 - [An edit erased a write that waited in the leader](an-edit-erased-a-write-that-waited-in-the-leader.md) (loss)
 - [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md) (loss)
 - [An override of damage drops confirmed writes of version 4](an-override-of-damage-drops-confirmed-writes-of-version-4.md) (loss)
 - [Notaries that were dismissed in their absence vouched for an old disk](dismissed-notaries-vouched-for-an-old-disk.md) (loss)
+- [Readings that repeat pass for sums](readings-that-repeat-pass-for-sums.md) (loss)
 - [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md) (wrong answer)
 - [A line without a time is saved twice if it is retried](a-line-without-a-time-is-saved-twice.md) (wrong answer)
 - [A meter without a sample in the range gets no warning](a-meter-without-a-sample-in-the-range-gets-no-warning.md) (wrong answer)
@@ -79,11 +81,13 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [One late ping keeps a slow leader](one-late-ping-keeps-a-slow-leader.md) (promise)
 - [Probes of InfluxDB's clients need a token](probes-of-influx-clients-need-a-token.md) (promise)
 - [Short stalls and stray files remain](short-stalls-and-stray-files-remain.md) (promise)
+- [Slow readers of sums fill a leaf](slow-readers-of-sums-fill-a-leaf.md) (sound work refused)
 - [Small frames overfill a slow link](small-frames-overfill-a-slow-link.md) (promise)
 - [Some bulk work still delays writes](some-bulk-work-still-delays-writes.md) (promise)
 - [The empty filters of vmauth fail every request](the-empty-filters-of-vmauth-fail-every-request.md) (promise)
 - [The first crowd of small queries is slow](the-first-crowd-of-small-queries-is-slow.md) (promise)
 - [Too few spares leave a shard weaker](too-few-spares-leave-a-shard-weaker.md) (promise)
+- [True means and peaks are refused](true-means-and-peaks-are-refused.md) (sound work refused)
 
 ## Fixed
 
