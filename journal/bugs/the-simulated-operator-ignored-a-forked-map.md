@@ -17,6 +17,6 @@ The placers were right in step 3. They saw one empty disk, one restart and one d
 
 We first suspected that day's changes to overrides and layouts. The rules for quorums and for this kind of fork are those of cb4f9845.
 
-**Fix.** In `rollBackTwo`, the operator answers that refusal with `--keep-map` and the line that has had the latest round. In every other move a fork still fails the schedule. The move still forgives no lost write, and a schedule without that refusal makes the same calls as before.
+**Fix.** In `rollBackTwo`, the operator answers that refusal with `--keep-map` and the line that has had the latest round. It does so once, and only if the root had missed a round that the sound disk holds. Every other fork still fails the schedule. Our first change lacked those two conditions, and another model, which checked it, found that it would have forgiven needless forks. The move still forgives no lost write, and a schedule without that refusal makes the same calls as before.
 
 **Test.** `TestAnOverrideThatEndsAForkOfTheMapKeepsTheWritesOfTheSoundDisk` in `internal/storage/replica` makes such a fork on purpose. It requires that a plain override is refused, and that one with `--keep-map` keeps every write.

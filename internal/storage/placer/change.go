@@ -24,6 +24,12 @@ func (p *Placer) Change(ctx context.Context, edit func(*clustermap.Map)) (cluste
 	return o.Map, err
 }
 
+// AcceptedRound returns the last round of the map that this node has accepted, or 0. It asks no other node.
+func (p *Placer) AcceptedRound() uint64 {
+	v, _ := p.member.Accepted()
+	return v.Ballot.Number
+}
+
 // Accepted returns the last map that this node has accepted, if any. It may never be chosen, so only a Change may act on it.
 // All callers share it, and none may change it.
 func (p *Placer) Accepted() (_ clustermap.Map, ok bool) {

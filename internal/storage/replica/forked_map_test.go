@@ -14,15 +14,16 @@ import (
 var latestLine = regexp.MustCompile(`separate lines: that of (\S+)`)
 
 // overrideEndingAFork overrides. If that is refused because the map has forked, it follows the runbook,
-// and repeats it with the line that the cluster has been using.
-func (s *shard) overrideEndingAFork() {
+// and repeats it with the line that the cluster has been using. It reports whether it has met a fork.
+func (s *shard) overrideEndingAFork() (wasForked bool) {
 	for _, v := range s.overrideVerdicts() {
 		if line := latestLine.FindStringSubmatch(v.Waiting); v.Node == override.MapNode && line != nil {
 			s.keepMap = line[1]
 			s.override()
-			s.keepMap = ""
+			s.keepMap, wasForked = "", true
 		}
 	}
+	return wasForked
 }
 
 // The root misses some rounds of the map. Then A stops, B is emptied and C goes back to a copy, so only A has those rounds.

@@ -110,6 +110,7 @@ func (s *shard) awaitPlacers() {
 // rollBackTwo takes two disks back to copies, which may hold a fence on the third, or empties one of them.
 // The third has everything, and starts late. Nothing may be lost, with or without an override.
 // The two are placers as well, so the map forks if the fourth placer has missed its last rounds.
+// The operator ends that one fork. Any other fails the schedule.
 func (s *schedule) rollBackTwo() {
 	a, b, sound, ok := s.beginOnGoodDisks("roll back two")
 	if !ok {
@@ -127,6 +128,7 @@ func (s *schedule) rollBackTwo() {
 	s.work()
 	s.insist()
 	s.awaitEqual(func(*reading) bool { return true })
+	mayFork := s.roots[0].AcceptedRound() < s.machines[sound].placer.AcceptedRound()
 	s.crashOne(sound)
 	s.restore(a, copyOfA)
 	s.restore(b, copyOfB)
@@ -134,7 +136,13 @@ func (s *schedule) rollBackTwo() {
 	time.Sleep(noticeTime)
 	s.work()
 	s.start(sound)
-	s.repeatUntilReady(s.overrideEndingAFork, []int{A, B, C})
+	s.repeatUntilReady(func() {
+		if mayFork {
+			mayFork = !s.overrideEndingAFork()
+		} else {
+			s.override()
+		}
+	}, []int{A, B, C})
 }
 
 // fork takes two disks back while the third lacks what they lose. The map notices that if the copies are from before
