@@ -271,6 +271,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 ## Checking
 
 - [Tests that were eased](tests-that-were-eased.md): 22 findings between two releases, and what became of each.
+- [Testing each fix](testing-each-fix.md): what new testers found in the fixes of the seventh release's worst bugs.
 - [Steady tests of priority](steady-tests-of-priority.md): timing requests from the cluster's own core, and what the system then fails.
 - [Restoring the eased tests](restoring-the-eased-tests.md): what each had stopped asking, and the bugs that showed again.
 - [Simulating the tree](simulating-the-tree.md): seeded schedules of faults.
