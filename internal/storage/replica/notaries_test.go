@@ -106,10 +106,12 @@ func TestNodesWithFullDisksAreNotChosenAsNotaries(t *testing.T) {
 		}
 		time.Sleep(3 * time.Minute)
 		r.pauses()
-		time.Sleep(time.Minute)
-		if r.requirePauses("no node of x has room", 100*time.Millisecond); !strings.Contains(r.status(replica).Unnotarised, "no notaries") {
-			r.t.Errorf("it says %+v", r.status(replica))
+		for range 2 * 600 { // such an appointment would last only until its first write fails
+			if time.Sleep(100 * time.Millisecond); !strings.Contains(r.status(replica).Unnotarised, "no notaries") {
+				r.t.Fatalf("it has appointed a full node: %+v", r.status(replica))
+			}
 		}
+		r.requirePauses("no node of x has room", 100*time.Millisecond)
 	})
 }
 
