@@ -280,8 +280,10 @@ func TestANewSeriesThatACutOvertakesIsNotRefused(t *testing.T) {
 		f.saveMore()
 		leader, _, _ := f.leader()
 		turns := &f.live(leader).session.Load().queue.turns
+		var replies atomic.Int64
 		f.impose(false, func(r route) bool {
-			if r.method == "reply to "+wire.Write && f.shards() == 1 { // it asks for the key, and the call with that then waits
+			// The first reply is to the edit's declaration. The next asks for the key, and the call with that then waits.
+			if r.method == "reply to "+wire.Write && f.shards() == 1 && replies.Add(1) > 1 {
 				turns.give(writer{server: "a distant one"})
 			}
 			return false
