@@ -14,4 +14,4 @@ An independent tester (a model) ran 1.5 billion series on 80 shards in three sit
 
 **Fix.** None yet. Bulk work now [pauses on a shared core](../few-large-tasks.md#writes-beside-bulk-work), but the percentile has not been measured again. Workers could serve the subtrees of such exports. Pacing the uploads gained little.
 
-**Test.** None for the percentile, which needs a quiet machine. `TestSmallRequestsComeFirstBesideAnyExport` is expected to fail. On one core, small queries take 2 to 3 times as long beside an export through the root, and small writes up to 1.9 times. Beside eight workers, a crowd has taken twice as long. [The other cases](../steady-tests-of-priority.md) keep to 1.75.
+**Test.** None for the percentile, which needs a quiet machine. `TestSmallRequestsComeFirstBesideAnyExport` is expected to fail. On one core, small queries take 2 to 3 times as long beside an export through the root, and writes up to 1.9 times. Beside an aggregate, queries have taken 1.8 times as long. Beside eight workers, a crowd has taken twice as long. [The other cases](../steady-tests-of-priority.md) keep to 1.75.

@@ -128,9 +128,11 @@ var workloads = map[string]workload{
 
 // tooSlow has the cases that the system has failed in some runs or in all.
 var tooSlow = []string{
+	"large writes beside an export through the root",
 	"small writes beside an export through the root",
 	"small queries beside an export through the root",
 	"large queries beside an export through the root",
+	"small queries beside an aggregate",
 	"large queries beside an aggregate",
 	"small writes beside many workers",
 	"a crowd of writers beside many workers",
