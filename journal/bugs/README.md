@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 84 are open in whole or in part, and 1,037 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 85 are open in whole or in part, and 1,036 are fixed or closed.
 
 ## Open
 
@@ -44,6 +44,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An override right after another can lose its seed](an-override-right-after-another-can-lose-its-seed.md) (hang)
 - [Behind a proxy, lists and eval have no heartbeats](behind-a-proxy-lists-and-eval-have-no-heartbeats.md) (hang)
 - [Failures that nobody has explained yet](failures-that-nobody-has-explained.md) (hang)
+- [Forty sums at once got no answer](forty-sums-at-once-got-no-answer.md) (hang)
 - [nginx stays with a frozen root](nginx-stays-with-a-frozen-root.md) (hang)
 - [Notaries stopped shards that would have gone on without them](notaries-stopped-shards-that-would-have-gone-on.md) (outage)
 - [One stuck shard holds up a growth](one-stuck-shard-holds-up-a-growth.md) (hang)
@@ -741,7 +742,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md)
 - [Disks that filled under full memtables stopped reads](disks-that-filled-under-full-memtables-stopped-reads.md)
 - [Edits with tickets fail each other halfway](ticketed-edits-fail-each-other.md)
-- [Forty sums at once got no answer](forty-sums-at-once-got-no-answer.md)
 - [Frozen shards were waited for one after another](frozen-shards-were-waited-for-in-turn.md)
 - [Full Btrfs disks stopped reads](full-btrfs-disks-stopped-reads.md)
 - [Giving up many chunks is slow, and the status meanwhile says that the mend has failed](giving-up-many-chunks-is-slow.md)
@@ -899,9 +899,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A query from the beginning could not be divided or estimated](a-query-from-the-beginning-could-not-be-divided.md)
 - [A quiet export printed an unasked answer](a-quiet-export-printed-an-unasked-answer.md)
 - [A read-only state folder stopped clients behind proxies](a-read-only-state-folder-stopped-clients-behind-proxies.md)
-- [A ready root refused all writes beside an older one](a-ready-root-refused-writes-beside-an-older-one.md)
-- [A replacement of other series ended a ticket](a-replacement-of-other-series-ended-a-ticket.md)
 - [A reader far below the least rate was never dropped](a-trickling-reader-is-never-dropped.md)
+- [A ready root refused all writes beside an older one](a-ready-root-refused-writes-beside-an-older-one.md)
 - [A record from an undone upgrade stopped the next one](a-record-of-an-undone-upgrade-stopped-the-next.md)
 - [A refill copied the store twice](a-refill-copied-the-store-twice.md)
 - [A refill that was interrupted in a large file began again from nothing](an-interrupted-refill-began-again.md)
@@ -909,6 +908,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A refilled store lost its branch in a crash](a-refilled-store-lost-its-branch-in-a-crash.md)
 - [A refresh after an upgrade blamed an override that nobody had run](a-refresh-took-an-upgrade-for-an-override.md)
 - [A repeated write that was too old got 503](a-sample-that-was-too-old-got-503.md)
+- [A replacement of other series ended a ticket](a-replacement-of-other-series-ended-a-ticket.md)
 - [A replica that had been frozen said ready while far behind, once its fence was lifted](a-thawed-replica-said-ready-once-its-fence-was-lifted.md)
 - [A replica that had been frozen said ready while it was fenced](a-thawed-replica-said-ready-while-fenced.md)
 - [A replica that was cut off and fenced said that it was ready](a-cut-off-replica-said-ready.md)

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/query"
@@ -71,23 +72,30 @@ func (c *cluster) samplesRead() (n int64) {
 
 func TestACrowdOfSumsDoesNotMultiplyTheWork(t *testing.T) {
 	long.Only(t)
-	const viewers = 24
-	// Without turns, each query reads its shards 19 times. With two roots the leaves refuse some, which are then tried as small ones.
-	for roots, mostReads := range map[int]float64{1: 1.5, 2: 8} {
-		s, req := smallLeaves()
-		scenario(t, fmt.Sprint(roots, " roots"), s, func(t *testing.T, c *cluster) {
-			c.view("root-0", -1, req)
-			alone := c.samplesRead()
-			var crowd sync.WaitGroup
-			for viewer := range viewers {
-				crowd.Go(func() { c.view(fmt.Sprint("root-", viewer%roots), viewer, req) })
-			}
-			crowd.Wait()
-			each := (c.samplesRead() - alone) / viewers
-			t.Logf("a query reads %d samples alone, and %d in the crowd", alone, each)
-			if float64(each) > mostReads*float64(alone) {
-				t.Error("the crowd has multiplied the work")
-			}
-		})
-	}
+	requireLittleMoreWork(t, 1)
+}
+
+// With two roots the leaves refuse some queries, which are then tried again as small ones.
+func TestACrowdOfSumsThroughTwoRootsDoesNotMultiplyTheWork(t *testing.T) {
+	long.Only(t)
+	knownbug.Expect(t, "the crowd has multiplied the work", func(t *testing.T) { requireLittleMoreWork(t, 2) })
+}
+
+func requireLittleMoreWork(t *testing.T, roots int) {
+	const viewers, mostReads = 24, 1.5 // without turns, each query reads its shards 19 times
+	s, req := smallLeaves()
+	scenario(t, fmt.Sprint(roots, " roots"), s, func(t *testing.T, c *cluster) {
+		c.view("root-0", -1, req)
+		alone := c.samplesRead()
+		var crowd sync.WaitGroup
+		for viewer := range viewers {
+			crowd.Go(func() { c.view(fmt.Sprint("root-", viewer%roots), viewer, req) })
+		}
+		crowd.Wait()
+		each := (c.samplesRead() - alone) / viewers
+		t.Logf("a query reads %d samples alone, and %d in the crowd", alone, each)
+		if float64(each) > mostReads*float64(alone) {
+			t.Error("the crowd has multiplied the work")
+		}
+	})
 }
