@@ -418,6 +418,9 @@ func TestSimulationCatchesMutants(t *testing.T) {
 			if m.pkg == here {
 				flags = append(flags, "-schedules", fmt.Sprint(*schedules))
 			}
+			if m.test == "TestOneReplicaCannotRuleASeriesOut" { // one run does not always show this mutant
+				flags = append(flags, "-count=20", "-failfast")
+			}
 			t.Logf("%s fails with: %.200s", m.test, planted.Failures(t, m.test, m.symptom, flags...)[0])
 		})
 	}

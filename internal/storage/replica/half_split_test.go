@@ -24,6 +24,7 @@ func (f *family) goBackBeforeASplitAndAMove() (successors []int) {
 		return f.areWhole(2) && !slices.ContainsFunc(successors, func(i int) bool { return slices.Contains(first, i) })
 	})
 	f.pass(5 * time.Second)
+	later := f.layouts[0].Snapshot().Layout()
 	f.crash(f.all()...)
 	f.restartRoots()
 	for i, disk := range disks {
@@ -36,6 +37,7 @@ func (f *family) goBackBeforeASplitAndAMove() (successors []int) {
 		f.replaceFolder(i, datadir.StoreDir, nil)
 	}
 	f.start(f.all()...)
+	f.machines[A].placer.Adopt(later) // before the parent has started, or the map would refuse it and leave nothing to override
 	time.Sleep(time.Minute)
 	return successors
 }
