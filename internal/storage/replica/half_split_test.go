@@ -36,8 +36,9 @@ func (f *family) goBackBeforeASplitAndAMove() (successors []int) {
 		f.replaceFolder(i, datadir.LogDir, nil)
 		f.replaceFolder(i, datadir.StoreDir, nil)
 	}
-	f.start(f.all()...)
+	f.start(A)
 	f.machines[A].placer.Adopt(later) // before the parent has started, or the map would refuse it and leave nothing to override
+	f.start(f.all()[1:]...)
 	time.Sleep(time.Minute)
 	return successors
 }

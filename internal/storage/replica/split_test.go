@@ -425,8 +425,9 @@ func TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt(t *testing.T) {
 			f.replaceFolder(i, datadir.LogDir, nil)
 			f.replaceFolder(i, datadir.StoreDir, nil)
 		}
-		f.start(f.all()...)
+		f.start(A)
 		f.machines[A].placer.Adopt(later) // before the parent has started, or the map would refuse it
+		f.start(f.all()[1:]...)
 		if time.Sleep(time.Minute); f.isCut(A) || !f.status(A).Blocked || f.read(A, 0) != nil {
 			f.t.Fatalf("the parent does not wait for an operator:\n%s", f.describe())
 		}
