@@ -36,9 +36,10 @@ func (f *family) goBackBeforeASplitAndAMove() (successors []int) {
 		f.replaceFolder(i, datadir.LogDir, nil)
 		f.replaceFolder(i, datadir.StoreDir, nil)
 	}
-	f.start(A)
-	f.machines[A].placer.Adopt(later) // before the parent has started, or the map would refuse it and leave nothing to override
-	f.start(f.all()[1:]...)
+	for _, i := range f.all() {
+		f.start(i)
+		f.machines[i].placer.Adopt(later) // before the parent has started, or the map would refuse it and leave nothing to override
+	}
 	time.Sleep(time.Minute)
 	return successors
 }

@@ -425,9 +425,10 @@ func TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt(t *testing.T) {
 			f.replaceFolder(i, datadir.LogDir, nil)
 			f.replaceFolder(i, datadir.StoreDir, nil)
 		}
-		f.start(A)
-		f.machines[A].placer.Adopt(later) // before the parent has started, or the map would refuse it
-		f.start(f.all()[1:]...)
+		for _, i := range f.all() {
+			f.start(i)
+			f.machines[i].placer.Adopt(later) // before the parent has started, or the map would refuse it
+		}
 		if time.Sleep(time.Minute); f.isCut(A) || !f.status(A).Blocked || f.read(A, 0) != nil {
 			f.t.Fatalf("the parent does not wait for an operator:\n%s", f.describe())
 		}
